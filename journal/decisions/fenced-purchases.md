@@ -28,7 +28,7 @@ If the node dies between the two, another ends the purchase within about 5 s, wh
 
 An older item's hold or kill goes to every customer, but its lifting and its corrections do not: those have words, which nearly all have not bought.
 So a customer that had the item only by a lost update stays on hold until an editor repeats that update.
-We see no fix: the restored cluster is the same whichever desk that update had, and in one case the correction is owed where in the other it is unbought.
+We saw no fix for its corrections, until we [sent a hold in their place](the-wire-waits-for-an-admin.md).
 
 ## The first record
 

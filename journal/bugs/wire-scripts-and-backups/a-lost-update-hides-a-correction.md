@@ -1,4 +1,4 @@
-# A customer that had an item only by a lost update misses its correction (open)
+# A customer that had an item only by a lost update missed its correction
 
 **Found by** the engineer who fixed the same for kills.
 
@@ -6,6 +6,7 @@
 
 **Cause.** Nothing that is left says who had the update.
 
-**Fix.** None [seems possible](../../decisions/fenced-purchases.md#after-a-loss). The restored cluster is the same whether the correction is owed or unbought.
+**Fix.** We first thought that none was possible, since the restored cluster is the same whether the correction is owed or unbought. But a hold is right in both cases.
+Every customer that is not given the correction of an older item now [gets a wordless hold](../../decisions/the-wire-waits-for-an-admin.md) with its revision. That also covers a customer that had the item by a lost record.
 
-**Tests.** `EntitlementTest.aCustomerThatHadAnItemByALostUpdate…` is expected to fail.
+**Tests.** `EntitlementTest.aCustomerThatHadAnItemByALostUpdate…` and `…ByALostRecord…` were expected to fail, and demanded the correction. They now demand the hold. `ConfirmTest` has real nodes and a push.

@@ -1,4 +1,4 @@
-# A customer whose URL and place are both lost can miss a kill (open)
+# A customer whose URL and place were both lost could miss a kill
 
 **Found by** a developer, while fixing [the case in which a deliverer remembers the place](a-deliverer-discarded-the-last-copy-of-a-place.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** Nothing is left that tells the customer from a new one, which begins with the recent items.
 
-**Fix.** None. Beginning at the loss would push years of items to every later new customer. Keeping the names of push customers in the orders would tell them apart, but changes what is stored, and was not tried.
+**Fix.** After a loss, a push with no saved place also [reads the whole feed](../../decisions/the-wire-waits-for-an-admin.md) for the holds, kills and corrections of older items. It is posted no other old words.
 
-**Test.** `DamagedBackupTest.aKillIsPushedThoughNoDeliverer…` is expected to fail.
+**Test.** `DamagedBackupTest.aKillIsPushedThoughNoDeliverer…` was expected to fail, and passes.

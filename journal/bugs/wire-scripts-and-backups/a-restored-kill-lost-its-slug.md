@@ -1,4 +1,4 @@
-# A hold or a kill that was taken during a backup can lose its slug (open)
+# A hold or a kill that was taken during a backup could lose its slug
 
 **Found by** the [independent check](../../runs/promise-checks.md#seeds-6101-to-6103-at-3edabaf1), at seeds 6103 and 9102.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The backup had the request, but neither its verdict nor the record that the words had gone out. A stop names its item only by words that are known to be out.
 
-**Fix.** None. Taking the slug from words that are only in doubt could break an embargo, which is worse.
-The cure is [a backup that waits for verdicts](a-restore-listed-a-refused-update.md), and we did not build it.
+**Fix.** The restore no longer makes up a sign-off under that id. It [repeats the stop under a new one](../../decisions/a-restore-never-guesses-a-verdict.md), so an id never has two contents.
+The repeat has no slug either, since taking one from words that are only in doubt could break an embargo.
 
-**Tests.** `WireAfterLossTest.aKillThatCameDuringABackup…` is expected to fail.
+**Tests.** `WireAfterLossTest.aKillWhoseVerdictIsLost…` replaces the test that was expected to fail. `CutBackupTest` tries every cut.

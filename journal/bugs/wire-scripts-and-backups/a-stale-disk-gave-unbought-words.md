@@ -1,4 +1,4 @@
-# `cluster recover` from a stale disk gave a customer every item (partly open)
+# `cluster recover` from a stale disk gave a customer every item
 
 **Found by** an independent tester of our fixes.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Only empty records counted as lost.
 
-**Fix.** Each `customer set` also puts the number of records in the orders, and fewer than that count as lost. A lost change of a record is still not noticed.
-Nor is anything in the tester's own case of three nodes, where the orders were on the same two disks. That cluster is just like one in which the customer never had a record, and is owed every item.
+**Fix.** The first fix counted the records in the orders. It missed a lost change of a record, and the tester's own case, where the orders were on the same two disks.
+Now nothing tries to notice a lost record. After every loss [words wait for an admin](../../decisions/the-wire-waits-for-an-admin.md), and `confirm` puts back a record that only the operator's folder has.
 
-**Tests.** `CustomersAfterRestoreTest.aCustomerWhoseRecordARebuild…`. `norDoesItIfEveryDisk…` is expected to fail.
+**Tests.** `CustomersAfterRestoreTest.aCustomerWhoseRecordWasLostWithEveryDisk…` was expected to fail, and passes.

@@ -154,9 +154,33 @@ test.for([
     execFileSync(LAUNCHER, ["init", "--dir", restored, ...NODE_OPTIONS], { stdio: "pipe" });
     expect(new Cluster(restored).command("restore", stores[kind])).toContain("rates: version 1");
 
-    await expectEverything(start(restored), answers);
+    const cluster = start(restored);
+    await cluster.ready();
+    cluster.command("confirm", "--yes");
+
+    await expectEverything(cluster, answers);
   },
 );
+
+test("after the upgrade of a cluster that f886e63a had restored, customers get no words until an admin confirms", {
+  timeout: 180_000,
+}, async () => {
+  const cluster = start(unpack("f886e63a").stores.restored);
+  await cluster.ready();
+  cluster.command("cluster", "recover", "--trust-copy", "n1", "n2", "n3");
+  const page = JSON.parse(await new Api(tokenOf(cluster, "gazette", "wire")).text("wire"));
+  expect(page.items.filter((it: { words: unknown }) => it.words)).toEqual([]);
+  expect(page.delayed).toBeGreaterThan(0);
+
+  const ana = new Api(tokenOf(cluster, "ana", "reporter"));
+  expect((await ana.send("stories/inquiry/text")).status).toBe(503);
+
+  const shown = cluster.command("confirm", "--yes");
+
+  expect(shown).toContain("gazette: desks sport");
+  expect(shown).toContain("inquiry: ana (write), eve (manage)");
+  await expectListsAndPurchases(cluster);
+});
 
 test("the suggestions that 42f9f8a8 stored, in a node and in a browser, are accepted with a card each", async () => {
   const { stores } = unpack("42f9f8a8-suggestions");

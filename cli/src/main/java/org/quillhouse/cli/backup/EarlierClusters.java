@@ -30,6 +30,7 @@ final class EarlierClusters {
   private final List<Path> rehearsals;
   private final Consumer<String> warn;
   private final List<ClusterFolder> found = new ArrayList<>();
+  private final boolean lacksFolder;
   private OptionalLong firstClusterId;
 
   EarlierClusters(
@@ -75,11 +76,17 @@ final class EarlierClusters {
             .map(it -> it.folder().toString())
             .distinct()
             .toList();
-    if (found.isEmpty() || !missing.isEmpty()) {
+    lacksFolder = found.isEmpty() || !missing.isEmpty();
+    if (lacksFolder) {
       warn.accept(
           "An earlier cluster's folder was not found%s. If it has moved, restore anew with --old-dir. Otherwise repeat any `archive` that had not ended before the backup did."
               .formatted(missing.isEmpty() ? "" : " in " + String.join(", ", missing)));
     }
+  }
+
+  /// Whether some archivings may be in a folder that was not found, so that their stories reopen.
+  boolean lacksFolder() {
+    return lacksFolder;
   }
 
   /// Empty only for an old backup that names no cluster, when no folder was found either.

@@ -1,9 +1,11 @@
 package org.quillhouse.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.Plurals;
+import org.quillhouse.cli.common.Prompt;
 import org.quillhouse.cli.confirm.ConfirmCommand;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
@@ -27,6 +30,7 @@ import org.quillhouse.node.disk.BulkLoader;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.WireInBackup;
+import org.quillhouse.node.signoff.customer.WireLoss;
 import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.codec.MalformedException;
@@ -45,6 +49,9 @@ import picocli.CommandLine.Parameters;
 public final class RestoreCommand implements Runnable {
   /// A restore draws a new secret, which would shut the operator out of a cluster that has run.
   private static final String USE_A_FRESH_FOLDER = "; restore into a folder fresh from init";
+
+  private static final String ARE_ARCHIVINGS_REPEATED =
+      "The restore did not find the old cluster's folder. Have you repeated every `archive` made since the backup?";
 
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "From init.")
   Path dir;
@@ -130,6 +137,9 @@ public final class RestoreCommand implements Runnable {
           archivings.addAll(records);
         }
         earlier.requireNoDoubt(archivings::has);
+        if (earlier.lacksFolder()) {
+          askBeforeReopening();
+        }
         earlierKeys = earlier.receiptKeys(givenKeys);
         wire.repeatCustomers(earlier.laterCustomers());
       } catch (IOException | RuntimeException e) {
@@ -158,6 +168,10 @@ public final class RestoreCommand implements Runnable {
       }
       var orders = new HashMap<>(archivings.orders());
       orders.putAll(wire.orders());
+      found.moment().ifPresent(it -> orders.putAll(WireLoss.backedUpAt(it.began())));
+      if (earlier.lacksFolder()) {
+        orders.putAll(WireLoss.leaveToAdmin(ARE_ARCHIVINGS_REPEATED));
+      }
       if (found.moment().filter(BackupMoment::isUneven).isPresent()) {
         orders.putAll(Rebuilds.repairFirst(Instant.now(), nodes.getFirst().name()));
       }
@@ -184,6 +198,17 @@ public final class RestoreCommand implements Runnable {
       throw new SetupException("cannot restore " + path, e);
     } finally {
       disks.values().forEach(BulkLoader::close);
+    }
+  }
+
+  /// A script has nobody to ask. Its restore goes on, since it voids every token, and `confirm`
+  /// asks in either case.
+  private static void askBeforeReopening() {
+    var prompt = new Prompt(System.in, new PrintWriter(System.err, true, UTF_8));
+    if (Prompt.isAtTerminal()
+        && !prompt.isYes(
+            "Any story archived since the backup will be open to every reader, until you archive it again. Restore without that folder?")) {
+      throw new SetupException("nothing was restored; give the old cluster's folder as --old-dir");
     }
   }
 

@@ -3,11 +3,13 @@ package org.quillhouse.cli.common;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
+import java.io.Console;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import org.quillhouse.node.config.SetupException;
 
@@ -19,6 +21,11 @@ public final class Prompt {
   public Prompt(InputStream in, PrintWriter err) {
     this.in = new BufferedReader(new InputStreamReader(in, UTF_8));
     this.err = err;
+  }
+
+  /// Whether a person is there to answer.
+  public static boolean isAtTerminal() {
+    return Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
   }
 
   public boolean isYes(String question) {

@@ -48,15 +48,13 @@ public final class ConfirmCommand implements Runnable {
   public void run() {
     ClusterFolder folder = dir.folder();
     try (var admin = new AdminClient(folder)) {
-      List<Proposal> proposals =
-          kinds().stream().flatMap(it -> it.propose(admin, folder).stream()).toList();
       var prompt = new Prompt(System.in, spec.commandLine().getErr());
       new Confirmation(spec.commandLine().getOut(), it -> isAgreed || prompt.isYes(it))
-          .decide(proposals);
+          .decide(kinds(), kind -> kind.propose(admin, folder));
     }
   }
 
   private List<Waiting> kinds() {
-    return List.of(new WaitingAccessLists(Set.copyOf(ignoredUsers)));
+    return List.of(new WaitingWire(), new WaitingAccessLists(Set.copyOf(ignoredUsers)));
   }
 }

@@ -2,7 +2,12 @@ package org.quillhouse.cli.confirm;
 
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.quillhouse.node.config.SetupException;
 
@@ -10,11 +15,23 @@ import org.quillhouse.node.config.SetupException;
 ///
 /// @param isAgreed asks the admin a question
 record Confirmation(PrintWriter out, Predicate<String> isAgreed) {
-  void decide(List<Proposal> proposals) {
-    if (proposals.isEmpty()) {
-      out.println("Nothing waits for an admin.");
-      return;
+  /// One kind's failure does not keep the others waiting.
+  <T> void decide(List<T> kinds, Function<T, Optional<Proposal>> propose) {
+    var proposals = new ArrayList<Proposal>();
+    var failures = new LinkedHashSet<String>();
+    forEach(kinds, kind -> propose.apply(kind).ifPresent(proposals::add), failures);
+    if (!proposals.isEmpty()) {
+      showAndAsk(proposals);
+      forEach(proposals, it -> out.println(it.putInForce().get()), failures);
     }
+    if (!failures.isEmpty()) {
+      throw new SetupException("something may still wait: " + String.join("; ", failures));
+    } else if (proposals.isEmpty()) {
+      out.println("Nothing waits for an admin.");
+    }
+  }
+
+  private void showAndAsk(List<Proposal> proposals) {
     for (Proposal proposal : proposals) {
       proposal.lines().forEach(out::println);
       out.println();
@@ -29,22 +46,15 @@ record Confirmation(PrintWriter out, Predicate<String> isAgreed) {
     if (!isAgreed.test(String.join(System.lineSeparator(), questions))) {
       throw new SetupException("nothing was put in force; answer yes, or add --yes");
     }
-    putInForce(proposals);
   }
 
-  /// One kind's failure does not keep the others waiting.
-  private void putInForce(List<Proposal> proposals) {
-    var failures = new ArrayList<String>();
-    for (Proposal proposal : proposals) {
+  private static <T> void forEach(List<T> all, Consumer<T> work, Set<String> failures) {
+    for (T each : all) {
       try {
-        out.println(proposal.putInForce().get());
+        work.accept(each);
       } catch (SetupException e) {
         failures.add(e.getMessage());
       }
-    }
-    if (!failures.isEmpty()) {
-      throw new SetupException(
-          "not all is in force, so run this again: " + String.join("; ", failures));
     }
   }
 }

@@ -17,8 +17,11 @@ import org.quillhouse.node.delivery.DeliveryRoutes;
 import org.quillhouse.node.signoff.customer.Customer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -61,6 +64,13 @@ public final class CustomerCommand {
         description = "A Media Topic, with all narrower ones.")
     List<String> subjects = new ArrayList<>();
 
+    /// It is off because a command that only meant to set a URL would otherwise sell the whole
+    /// wire. See journal/bugs/wire-scripts-and-backups/a-new-url-sold-everything.md.
+    @Option(names = "--all", description = "Drops all its filters, so that it gets every item.")
+    boolean buysAll;
+
+    @Spec CommandSpec spec;
+
     @Option(names = "--push", paramLabel = "URL", description = "Where `deliver` posts its items.")
     String push = "";
 
@@ -78,6 +88,9 @@ public final class CustomerCommand {
       if (desks.stream().anyMatch(it -> it.contains(","))) {
         throw new SetupException("give each desk by itself, with no commas");
       }
+      if (buysAll && !(desks.isEmpty() && languages.isEmpty() && subjects.isEmpty())) {
+        throw new ParameterException(spec.commandLine(), "give either --all or filters");
+      }
       var terms =
           new Customer.Terms(
               name,
@@ -91,7 +104,8 @@ public final class CustomerCommand {
             recordsAt(admin)
                 .filter(it -> it.at("/terms/name").asString().equals(name))
                 .collect(Collectors.toMap(_ -> "If-Match", it -> it.path("tag").asString("")));
-        String path = DeliveryRoutes.CUSTOMERS + (hasNewSecret ? "?new-secret=true" : "");
+        String path =
+            DeliveryRoutes.CUSTOMERS + "?new-secret=" + hasNewSecret + (buysAll ? "&all=true" : "");
         ObjectNode set =
             admin.askAny("POST", path, condition, terms, ObjectNode.class).without("tag");
         Customer customer = Json.MAPPER.treeToValue(set, Customer.class);

@@ -59,12 +59,12 @@ final class PostedItem {
       String customer, Outbox.Attempt attempt, PushPermit permit, long nowMillis) {
     Push push = attempt.push();
     if (!permit.targets().containsKey(customer)) {
-      // Records that are out of reach permit no words, but a hold must not wait behind those.
+      // Records that are in doubt permit no words, but a hold must not wait behind those.
       boolean holdsUpAHold =
           permit.nextFor(customer).isPresent()
               && nowMillis - attempt.listedMillis() >= HOLD_WAIT_MILLIS;
       return Optional.of(
-          permit.isFinalFor(customer) || holdsUpAHold
+          permit.isFinal() || holdsUpAHold
               ? new Outcome.LeftOut(permit.nextFor(customer))
               : new Outcome.NotYet(PushPermit.VALID_MILLIS));
     } else if (isPast(customer, push)

@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,8 +57,22 @@ final class ConfirmationTest {
             });
 
     assertThatThrownBy(() -> decide("y", List.of(failing, proposalOf("lists"))))
-        .hasMessageContaining("run this again: a record has changed");
+        .hasMessageContaining("may still wait: a record has changed");
     assertThat(inForce).containsExactly("lists");
+  }
+
+  @Test
+  void aKindThatCannotTellIsNeverSaidToHaveNothingWaiting() {
+    var confirmation = new Confirmation(new PrintWriter(screen, true), _ -> true);
+
+    assertThatThrownBy(() ->
+            confirmation.decide(
+                List.of("wire"),
+                _ -> {
+                  throw new SetupException("no node could answer");
+                }))
+        .hasMessageContaining("no node could answer");
+    assertThat(screen.toString()).isEmpty();
   }
 
   private Proposal proposalOf(String kind) {
@@ -73,6 +88,6 @@ final class ConfirmationTest {
   private void decide(String typed, List<Proposal> proposals) {
     var out = new PrintWriter(screen, true);
     var prompt = new Prompt(new ByteArrayInputStream(typed.getBytes(UTF_8)), out);
-    new Confirmation(out, prompt::isYes).decide(proposals);
+    new Confirmation(out, prompt::isYes).decide(proposals, Optional::of);
   }
 }

@@ -22,8 +22,10 @@ import org.quillhouse.node.http.Route;
 import org.quillhouse.node.ledger.SettingEntries;
 import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.FeedAfterRebuilds;
 import org.quillhouse.node.signoff.FeedRoutes;
+import org.quillhouse.node.signoff.PushCursor;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.CustomerRecords;
 import org.quillhouse.node.signoff.customer.Customers;
@@ -111,10 +113,20 @@ public final class DeliveryRoutes implements Feature {
   private ApiResponse setCustomer(ApiRequest request)
       throws InterruptedException, CoreBusyException {
     Customer.Terms terms = checked(request.json(Customer.Terms.class));
+    check(
+        !request.isOn("all") || terms.purchase().equals(Customer.Purchase.EVERYTHING),
+        "`all` cannot be given together with a filter.");
     FeedPlace present = feed.recentPlace();
     long beganNanos = System.nanoTime();
     Customers.Tagged set =
-        customers.set(terms, request.isOn("new-secret"), present, tag -> checkMatch(request, tag));
+        customers.set(
+            terms,
+            request.isOn("new-secret"),
+            present,
+            was -> {
+              checkMatch(request, was.tag());
+              checkWidening(request, was.customer().terms(), terms);
+            });
     // Neither a wrong time of day nor a suspension alone can make this too early.
     InstantSource end =
         () ->
@@ -139,6 +151,17 @@ public final class DeliveryRoutes implements Feature {
     }
   }
 
+  /// Forgetting the filters must not sell a customer the whole wire.
+  private static void checkWidening(ApiRequest request, Customer.Terms was, Customer.Terms next) {
+    if (next.purchase().equals(Customer.Purchase.EVERYTHING)
+        && !was.purchase().equals(Customer.Purchase.EVERYTHING)
+        && !request.isOn("all")) {
+      throw new HttpProblem(
+          422,
+          "This would drop all of this customer's filters, and give it every item. Repeat its filters, or add --all (all=true over HTTP).");
+    }
+  }
+
   private static ObjectNode jsonOf(Customers.Tagged it) {
     return Json.MAPPER.<ObjectNode>valueToTree(it.customer()).put("tag", it.tag());
   }
@@ -149,6 +172,9 @@ public final class DeliveryRoutes implements Feature {
     records
         .pushed()
         .forEach(it -> from.put(it.terms().name(), Objects.requireNonNull(it.pushFrom())));
+    if (!records.loss().equals(Rebuilds.Loss.NEVER)) {
+      from.replaceAll((_, place) -> PushCursor.withBacklog(place));
+    }
     // A node with an empty disk may not have heard yet that there are records.
     return ApiResponse.json(new Pushed(from, records.isConfirmed() && !records.byName().isEmpty()));
   }
@@ -185,7 +211,7 @@ public final class DeliveryRoutes implements Feature {
     return ApiResponse.json(Map.of());
   }
 
-  private static Customer.Terms checked(Customer.Terms terms) {
+  static Customer.Terms checked(Customer.Terms terms) {
     checkName(terms.name());
     Customer.Purchase bought = terms.purchase();
     check(

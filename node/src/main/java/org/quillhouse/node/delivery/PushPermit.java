@@ -1,5 +1,6 @@
 package org.quillhouse.node.delivery;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,19 +17,18 @@ import org.quillhouse.node.signoff.FeedRoutes;
 /// @param isFinal whether all other customers are to go without it. Otherwise they must ask again.
 /// @param rivalRevisions for each target, the highest earlier one that another deliverer has
 ///   claimed, or 0. That one's permit may still be valid.
-/// @param recorded the customers that have a record, or null if no loss of one can matter
 public record PushPermit(
     Map<String, Target> targets,
     List<FeedRoutes.Push> next,
     Set<String> unclaimed,
     boolean isFinal,
-    Map<String, Integer> rivalRevisions,
-    @Nullable Set<String> recorded) {
+    Map<String, Integer> rivalRevisions) {
   public static final long VALID_MILLIS = 2_000;
 
-  /// Nothing is final for a customer whose record may have been lost.
-  public boolean isFinalFor(String customer) {
-    return isFinal && (recorded == null || recorded.contains(customer));
+  /// A deliverer of 0.3.0 demands this member, and must go on pushing kills during an upgrade.
+  @JsonProperty
+  @Nullable Object recorded() {
+    return null;
   }
 
   public Optional<FeedRoutes.Push> nextFor(String customer) {

@@ -21,7 +21,6 @@ import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.SignOffStore;
 import org.quillhouse.node.signoff.item.Fate;
 import org.quillhouse.node.signoff.item.SignOffRecord;
-import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.sync.Names;
 
@@ -46,13 +45,14 @@ public record PushPermits(SignOffStore store, Feed feed) {
     SignOffs signOffs = feed.publisher().signOffsOf(claim.story());
     String id = claim.id();
     if (!signOffs.fateOf(id).equals(Optional.of(Fate.OUT))
-        || (signOffs.isKilled(id) && signOffs.find(id).orElseThrow().kind().hasWords())) {
-      return new PushPermit(Map.of(), List.of(), Set.of(), true, Map.of(), null);
+        || (signOffs.isKilled(id)
+            && signOffs.find(id).filter(it -> !it.kind().hasWords()).isEmpty())) {
+      return new PushPermit(Map.of(), List.of(), Set.of(), true, Map.of());
     }
     CustomerRecords records = customers.run();
-    var entitlement = Entitlement.to(id, signOffs);
+    Entitlement entitlement = records.entitlementTo(id, signOffs);
     var owed = new ArrayList<>(records.pushedWith(entitlement));
-    removePassed(owed, claim, claims, signOffs);
+    removePassed(owed, claim, claims, signOffs, records);
     List<SavedClaim> own =
         claims.stream().filter(it -> it.memory() == claim.memory() && it.id().equals(id)).toList();
     Set<String> unclaimed = namesOf(owed.stream().filter(it -> !isClaimedFor(it, own)));
@@ -94,30 +94,33 @@ public record PushPermits(SignOffStore store, Feed feed) {
         nextAfter(entitlement, signOffs, records),
         unclaimed,
         records.isConfirmed(),
-        rivalRevisions,
-        records.lacksSome() ? Set.copyOf(records.byName().keySet()) : null);
+        rivalRevisions);
   }
 
   /// Takes out those who may have been posted a later revision.
   private void removePassed(
-      List<Customer> owed, PushPermit.Claim claim, List<SavedClaim> claims, SignOffs signOffs) {
+      List<Customer> owed,
+      PushPermit.Claim claim,
+      List<SavedClaim> claims,
+      SignOffs signOffs,
+      CustomerRecords records) {
     Map<String, List<SavedClaim>> othersById =
         claims.stream()
             .filter(it -> it.memory() != claim.memory())
             .collect(Collectors.groupingBy(SavedClaim::id));
     Rebuilds.Loss loss = store.lastLossOf(claim.story());
-    for (String id : signOffs.outAfter(claim.id())) {
+    for (String id : laterThan(claim.id(), signOffs)) {
       if (owed.isEmpty()) {
         return;
       }
-      SignOffRecord later = signOffs.find(id).orElseThrow();
+      SignOffRecord later = signOffs.findWithStandIns(id).orElseThrow();
       if (later.cameBefore(loss) || later.cameBeforeClaims()) {
-        owed.removeIf(Entitlement.to(id, signOffs)::includes);
+        owed.removeIf(records.entitlementTo(id, signOffs)::includes);
       }
       List<SavedClaim> others = othersById.getOrDefault(id, List.of());
       Predicate<Customer> isClaimed = it -> isClaimedFor(it, others);
       if (owed.stream().anyMatch(isClaimed)) {
-        owed.removeIf(isClaimed.and(Entitlement.to(id, signOffs)::hasIncluded));
+        owed.removeIf(isClaimed.and(records.entitlementTo(id, signOffs)::hasIncluded));
       }
     }
   }
@@ -125,20 +128,27 @@ public record PushPermits(SignOffStore store, Feed feed) {
   /// For each customer that may be owed a revision, the first later one that it can be given now.
   private static List<FeedRoutes.Push> nextAfter(
       Entitlement owed, SignOffs signOffs, CustomerRecords records) {
-    Set<String> left = namesOf(records.pushed().stream().filter(owed::hasIncluded));
+    Set<String> left =
+        namesOf(
+            records.pushed().stream().filter(it -> !records.isConfirmed() || owed.hasIncluded(it)));
     var next = new ArrayList<FeedRoutes.Push>();
-    for (String id : signOffs.outAfter(owed.signOff().id()).reversed()) {
+    for (String id : laterThan(owed.signOff().id(), signOffs).reversed()) {
       if (left.isEmpty()) {
         break;
       }
-      Set<String> names = namesOf(records.pushedWith(Entitlement.to(id, signOffs)).stream());
+      Entitlement later = records.entitlementTo(id, signOffs);
+      Set<String> names = namesOf(records.pushedWith(later).stream());
       names.retainAll(left);
       if (left.removeAll(names)) {
-        SignOffSummary it = signOffs.summaryOf(id);
-        next.add(new FeedRoutes.Push(id, it.story(), it.uri(), it.revision(), it.kind(), names));
+        next.add(FeedRoutes.Push.of(later.signOff(), names));
       }
     }
     return next;
+  }
+
+  /// The highest revision first.
+  private static List<String> laterThan(String id, SignOffs signOffs) {
+    return signOffs.outAfter(id).stream().flatMap(signOffs::withStandIn).toList();
   }
 
   private static Set<String> namesOf(Stream<Customer> customers) {

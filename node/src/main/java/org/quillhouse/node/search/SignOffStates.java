@@ -83,7 +83,7 @@ final class SignOffStates {
 
   private static Remembered work(String stored, List<byte[]> batches, long checksum, Instant now) {
     SignOffs signOffs = SignOffs.in(stored, StatementLog.statementsIn(historyOf(batches)));
-    List<WireItem> items = signOffs.items(now);
+    List<WireItem> items = signOffs.itemsWithWords(now);
     return new Remembered(
         checksum,
         items.stream()

@@ -30,7 +30,7 @@ record CustomerAccess(Publisher publisher, InstantSource clock) {
     }
     SignOffs decided = publisher.letOut(known, List.of(signOff.id()), clock.instant());
     checkNotStopped(decided, signOff);
-    if (decided.fateOf(signOff.id()).orElseThrow() != Fate.OUT) {
+    if (decided.fateOf(signOff.id()).orElseThrow() == Fate.WAITING) {
       throw underEmbargo();
     }
   }
@@ -38,7 +38,10 @@ record CustomerAccess(Publisher publisher, InstantSource clock) {
   private static void checkNotStopped(SignOffs signOffs, SignOffRecord signOff) {
     boolean hasWords = signOff.kind().hasWords();
     Fate fate = signOffs.fateOf(signOff.id()).orElseThrow();
-    if (fate == Fate.KEPT_IN) {
+    if (!hasWords && signOff.cameBeforeLedgers()) {
+      // The releases that had no ledgers listed every hold and kill, even of what was never out.
+      return;
+    } else if (fate == Fate.KEPT_IN) {
       throw hasWords ? gone("This sign-off was withdrawn while under embargo.") : notFound();
     } else if (hasWords && signOffs.isKilled(signOff.id())) {
       throw gone("This item has been killed.");

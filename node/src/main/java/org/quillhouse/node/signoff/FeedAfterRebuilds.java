@@ -15,7 +15,7 @@ import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.orders.Rebuilds;
-import org.quillhouse.node.signoff.customer.Customers;
+import org.quillhouse.node.signoff.customer.WireLoss;
 import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.FeedCursor;
 import org.quillhouse.node.signoff.feed.FeedRepair;
@@ -61,7 +61,6 @@ public final class FeedAfterRebuilds {
   private final ClusterListing listing;
   private final ReturnedDisk returnedDisk;
   private final Rebuilds rebuilds;
-  private final Customers customers;
   private Current current;
 
   public FeedAfterRebuilds(
@@ -72,9 +71,7 @@ public final class FeedAfterRebuilds {
       WriteQuota quota,
       HeapBudget heapBudget,
       NodeClient others,
-      Rebuilds rebuilds,
-      Customers customers) {
-    this.customers = customers;
+      Rebuilds rebuilds) {
     this.core = core;
     this.node = node;
     this.rebuilds = rebuilds;
@@ -150,13 +147,6 @@ public final class FeedAfterRebuilds {
       return true;
     });
     Set<String> leftOut = repair.run(patient::readOrGiveUp);
-    if (!rebuilds.isFeedRepairedAfter(store.lastLossOf(Customers.STORED_AS).rebuild())
-        && patient.readOrGiveUp(Customers.STORED_AS).isPresent()) {
-      patient.retry(() -> {
-        customers.noteIfLost();
-        return true;
-      });
-    }
     patient.retry(() -> {
       rebuilds.noteFeedRepairedAfter(rebuild, leftOut);
       return true;
@@ -188,7 +178,8 @@ public final class FeedAfterRebuilds {
             return found;
           });
         };
-    return new FeedRepair(patient, stories, patient, rebuilds.clock());
+    return new FeedRepair(
+        patient, stories, patient, new WireLoss(rebuilds)::noteDropped, rebuilds.clock());
   }
 
   private boolean checkOwnDisk() throws InterruptedException, CoreBusyException {

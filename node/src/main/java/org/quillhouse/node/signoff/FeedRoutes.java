@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -23,16 +24,14 @@ import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
-import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.CustomerRecords;
 import org.quillhouse.node.signoff.customer.Customers;
-import org.quillhouse.node.signoff.customer.Entitlement;
 import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.FeedCursor;
 import org.quillhouse.node.signoff.feed.Readership;
-import org.quillhouse.node.signoff.feed.RevisionOrder;
 import org.quillhouse.node.signoff.item.SignOffKind;
+import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.sync.node.access.UserAction;
@@ -53,6 +52,10 @@ public final class FeedRoutes implements Feature {
   /// One sign-off, and the customers with a URL that may be owed it. Its permit decides.
   public record Push(
       String id, String story, String uri, int revision, SignOffKind kind, Set<String> customers) {
+    public static Push of(SignOffRecord it, Set<String> customers) {
+      return new Push(it.id(), it.story(), it.uri(), it.revision(), it.kind(), customers);
+    }
+
     public Push withoutCustomers() {
       return new Push(id, story, uri, revision, kind, Set.of());
     }
@@ -95,6 +98,8 @@ public final class FeedRoutes implements Feature {
                 ApiResponse.json(
                     await(
                         request,
+                        cursorIn(request),
+                        numberIn(request, "wait"),
                         feed -> customers.readershipOf(request, feed.statementsInReach()))))),
         Route.get(PUSHES_PATH, UserAction.ADMINISTER, clock.caughtUp(this::pushes)),
         Route.query(RESTORED_PATH, UserAction.ADMINISTER, this::placeAfterRestore));
@@ -121,50 +126,49 @@ public final class FeedRoutes implements Feature {
       throw HttpProblem.badRequest("A place has a cursor and a time.");
     }
     FeedAfterRebuilds.Current current = feeds.current();
+    var was = PushCursor.parse(old.cursor());
     FeedCursor cursor =
-        current.feed().afterRestore(CursorSignatures.unchecked(old.cursor()), old.at());
-    return ApiResponse.json(
-        new FeedPlace(cursors.sign(cursor.encode(), current.rebuild()), old.at()));
+        current.feed().afterRestore(CursorSignatures.unchecked(was.live()), old.at());
+    var place = new FeedPlace(cursors.sign(cursor.encode(), current.rebuild()), old.at());
+    return ApiResponse.json(was.backlog().isPresent() ? PushCursor.withBacklog(place) : place);
   }
 
   private ApiResponse pushes(ApiRequest request) throws InterruptedException, CoreBusyException {
     Instant asked = clock.instant();
-    Feed.Page page = await(request, _ -> Readership.EVERYBODY);
+    var from = PushCursor.parse(cursorIn(request));
+    Function<Feed, Readership> everybody = _ -> Readership.EVERYBODY;
+    Optional<Feed.Page> older = Optional.empty();
+    if (from.backlog().isPresent()) {
+      older = Optional.of(await(request, from.backlog().get(), 0, everybody));
+    }
+    long waitSeconds = older.filter(Feed.Page::more).isPresent() ? 0 : numberIn(request, "wait");
+    Feed.Page page = await(request, from.live(), waitSeconds, everybody);
+    List<SignOffSummary> backlog = older.map(Feed.Page::items).orElse(List.of());
     CustomerRecords records = customers.current(feeds.current().feed().statementsInReach());
-    List<Customer> pushed = records.pushed();
-    var items = new ArrayList<Push>();
-    Map<String, SignOffs> ledgers = ledgersOf(page.items());
-    Instant caughtUpAt = Instant.ofEpochSecond(numberIn(request, "caught-up"));
-    var listed = new ArrayList<>(page.items());
-    for (SignOffSummary item : page.items()) {
-      SignOffs signOffs = Objects.requireNonNull(ledgers.get(item.story()));
-      signOffs
-          .standingAfter(item.id(), clock.instant())
-          .filter(it ->
-              pushed.stream().anyMatch(to -> records.mayHaveChangedSince(to.terms().name(), it)))
-          .forEach(it -> listed.add(signOffs.summaryOf(it)));
-    }
-    for (SignOffSummary item : RevisionOrder.withoutGaps(listed, ledgers, caughtUpAt)) {
-      var entitlement =
-          Entitlement.to(item.id(), Objects.requireNonNull(ledgers.get(item.story())));
-      Set<String> owed =
-          namesOf(
-              pushed.stream()
-                  .filter(it ->
-                      records.shareOf(it.terms().name(), entitlement)
-                          != Readership.Share.LEFT_OUT));
-      items.add(new Push(item.id(), item.story(), item.uri(), item.revision(), item.kind(), owed));
-    }
+    var list =
+        new PushList(
+            ledgersOf(Stream.concat(page.items().stream(), backlog.stream()).toList()),
+            records,
+            clock.instant());
+    var items =
+        new ArrayList<>(
+            list.of(page.items(), Instant.ofEpochSecond(numberIn(request, "caught-up"))));
+    items.addAll(list.amendmentsIn(backlog));
+    var next = new PushCursor(page.cursor(), older.filter(it -> !isEnd(it)).map(Feed.Page::cursor));
     return ApiResponse.json(
         new Pushes(
             items,
-            new FeedPlace(page.cursor(), asked),
-            !page.more() && page.delayed() == 0,
-            namesOf(pushed.stream())));
+            new FeedPlace(next.encode(), asked),
+            isEnd(page) && next.backlog().isEmpty(),
+            records.pushed().stream().map(it -> it.terms().name()).collect(Collectors.toSet())));
   }
 
-  private static Set<String> namesOf(Stream<Customer> some) {
-    return some.map(it -> it.terms().name()).collect(Collectors.toSet());
+  private static boolean isEnd(Feed.Page page) {
+    return !page.more() && page.delayed() == 0;
+  }
+
+  private static String cursorIn(ApiRequest request) {
+    return request.query().getOrDefault("cursor", List.of("")).getFirst();
   }
 
   private Map<String, SignOffs> ledgersOf(List<SignOffSummary> items)
@@ -176,14 +180,13 @@ public final class FeedRoutes implements Feature {
     return ledgers;
   }
 
-  /// The first page that has an item or more after it, or else the last one within the request's
-  /// `wait`.
-  private Feed.Page await(ApiRequest request, Function<Feed, Readership> readership)
+  /// The first page that has an item or more after it, or else the last one within the wait.
+  private Feed.Page await(
+      ApiRequest request, String given, long waitSeconds, Function<Feed, Readership> readership)
       throws InterruptedException, CoreBusyException {
     long deadlineNanos =
-        System.nanoTime()
-            + TimeUnit.SECONDS.toNanos(Math.min(numberIn(request, "wait"), MAX_WAIT_SECONDS));
-    String cursor = request.query().getOrDefault("cursor", List.of("")).getFirst();
+        System.nanoTime() + TimeUnit.SECONDS.toNanos(Math.min(waitSeconds, MAX_WAIT_SECONDS));
+    String cursor = given;
     while (true) {
       CountDownLatch news = Objects.requireNonNull(nextSignOff.get());
       String from = cursor;

@@ -32,6 +32,7 @@ import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.SignedText;
+import org.quillhouse.node.signoff.item.StandInHold;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.replica.HeapBudget;
@@ -330,7 +331,8 @@ public final class SignOffRoutes implements Feature {
   private SignOffRecord signOffFor(ApiRequest request)
       throws InterruptedException, CoreBusyException {
     SignOffs signOffs = signOffsOf(request.name("story"));
-    SignOffRecord signOff = signOffs.find(request.name("id")).orElseThrow(CustomerAccess::notFound);
+    SignOffRecord signOff =
+        signOffs.findWithStandIns(request.name("id")).orElseThrow(CustomerAccess::notFound);
     checkBought(request, signOff, signOffs);
     if (!request.may(UserAction.READ_OFF_THE_WIRE)) {
       try {
@@ -353,12 +355,27 @@ public final class SignOffRoutes implements Feature {
 
   private void checkBought(ApiRequest request, SignOffRecord signOff, SignOffs signOffs)
       throws InterruptedException, CoreBusyException {
+    if (StandInHold.standsInFor(signOff.id()).isPresent()) {
+      // Whoever was listed it can fetch it, though they have bought the item since.
+      if (!signOffs.isItemOlderThan(signOff.id(), customers.loss().last())) {
+        throw CustomerAccess.notFound();
+      }
+      return;
+    }
     Readership readership =
         customers.readershipOf(request, feeds.current().feed().statementsInReach());
     switch (readership.read().shareOf(signOff.id(), signOffs)) {
       case GIVEN -> {}
       case LEFT_OUT -> throw CustomerAccess.notFound();
-      case DELAYED -> throw HttpProblem.notNow("The customers' records are out of reach.");
+      case DELAYED -> {
+        // Killed words get 410, whatever the records say.
+        if (!signOff.kind().hasWords() || !signOffs.isKilled(signOff.id())) {
+          throw HttpProblem.notNow(
+              customers.loss().awaitsAdmin()
+                  ? "After a restore or a rebuild, words wait until an admin has confirmed the wire."
+                  : "The customers' records are out of reach.");
+        }
+      }
     }
   }
 }

@@ -18,6 +18,7 @@ import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.Customers;
+import org.quillhouse.node.signoff.customer.WireLoss;
 import org.quillhouse.node.signoff.feed.FeedLanes;
 import org.quillhouse.node.signoff.feed.RestoredLedgers;
 import org.quillhouse.node.signoff.item.SignOffRecord;
@@ -110,11 +111,26 @@ public final class WireInBackup {
 
   /// The orders that date the restore, and open the backup's spare lanes in the new cluster.
   public Map<String, GossipMap.Entry> orders() {
-    return Map.copyOf(orders);
+    var all = new HashMap<>(orders);
+    all.putAll(WireLoss.ordersNaming(ledgers.dropped()));
+    return all;
   }
 
   /// For the operator: a line for each item that now waits for an editor, or nothing.
   public String report() {
+    return reportOfHeld() + reportOfDropped();
+  }
+
+  private String reportOfDropped() {
+    List<SignOffRecord> dropped = ledgers.dropped();
+    return dropped.isEmpty()
+        ? ""
+        : dropped.stream()
+            .map(it -> "  %s%n".formatted(WireLoss.lineFor(it)))
+            .collect(Collectors.joining("", WireLoss.DROPPED + System.lineSeparator(), ""));
+  }
+
+  private String reportOfHeld() {
     List<SignOffRecord> held = ledgers.held();
     return held.isEmpty()
         ? ""

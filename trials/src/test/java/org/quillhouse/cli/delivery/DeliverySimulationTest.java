@@ -2,7 +2,6 @@ package org.quillhouse.cli.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -212,7 +211,7 @@ class DeliverySimulationTest {
             new PushPermits(node, node.feed)
                 .grant(
                     item.claimOf(name, attempt.push()),
-                    () -> new CustomerRecords(records, true, Instant.MIN));
+                    () -> new CustomerRecords(records, true, wire.lastLoss(), false));
         validUntilMillis = nowMillis + PushPermit.VALID_MILLIS;
         item.tryBegin(name, attempt, permit, nowMillis)
             .ifPresentOrElse(

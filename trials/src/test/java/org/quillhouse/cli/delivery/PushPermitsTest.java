@@ -2,9 +2,9 @@ package org.quillhouse.cli.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -17,6 +17,7 @@ import org.quillhouse.node.signoff.FakeWire;
 import org.quillhouse.node.signoff.FeedRoutes;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.CustomerRecords;
+import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffSummary;
@@ -30,7 +31,7 @@ class PushPermitsTest {
   private final SortedMap<String, Customer> records = new TreeMap<>();
   private PostedItem deliverer = new PostedItem(1, 1);
   private boolean areRecordsInReach = true;
-  private boolean wereRecordsLost;
+  private boolean awaitsAdmin;
 
   PushPermitsTest() {
     buy("times", Customer.Purchase.EVERYTHING);
@@ -143,7 +144,8 @@ class PushPermitsTest {
     SignOffSummary release = wire.sign(wire.release("toll"));
     SignOffSummary kill = wire.sign(wire.next(SignOffKind.KILL, release));
     records.remove("times");
-    wereRecordsLost = true;
+    wire.rebuildFrom(Map.of(), Customers.STORED_AS);
+    awaitsAdmin = true;
 
     assertThat(objectionTo("times", release, 60_000)).containsInstanceOf(Outcome.LeftOut.class);
     assertThat(objectionTo("times", kill, 60_000)).containsInstanceOf(Outcome.NotYet.class);
@@ -198,7 +200,7 @@ class PushPermitsTest {
             .grant(
                 deliverer.claimOf(customer, attempt.push()),
                 () ->
-                    new CustomerRecords(records, areRecordsInReach, Instant.MIN, wereRecordsLost));
+                    new CustomerRecords(records, areRecordsInReach, wire.lastLoss(), awaitsAdmin));
     return deliverer.tryBegin(customer, attempt, permit, waitedMillis);
   }
 }

@@ -165,7 +165,9 @@ class CrossedSignOffsTest {
     private void look() {
       SignOffs signOffs = wire.signOffsOf(STORY);
       signOffs.summaries(signOffs.ids()).forEach(oracle::onShownToEditor);
-      signOffs.items(wire.now).forEach(item -> seen.add(signOffs.summaryOf(item.latest())));
+      signOffs
+          .itemsWithWords(wire.now)
+          .forEach(item -> seen.add(signOffs.summaryOf(item.latest())));
     }
 
     private FakeNode unreliableNode() {

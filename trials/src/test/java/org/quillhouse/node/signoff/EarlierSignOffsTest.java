@@ -81,6 +81,16 @@ class EarlierSignOffsTest {
     assertThat(wire.customer().idsAt(EMBARGO)).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"HOLD", "KILL"})
+  void aStopThatWasListedThoughItsItemWasNeverOutCanStillBeFetchedButNotItsWords(SignOffKind kind) {
+    String first = store(RELEASE, null, EMBARGO, "");
+    String stop = store(kind, first, null, UNDER_EMBARGO);
+
+    assertThat(wire.fetch("rates", stop)).isEqualTo(200);
+    assertThat(wire.fetch("rates", first)).isEqualTo(410);
+  }
+
   @Test
   void aKillWithNoTimeLeavesOutWhatCameOutOfAnEarlierEmbargo() {
     String first = store(RELEASE, null, NOON.plusSeconds(1), "");
@@ -163,8 +173,10 @@ class EarlierSignOffsTest {
     var sport = new Customer.Purchase(List.of("sport"), List.of(), List.of());
     var times = new Customer(new Customer.Terms("times", sport, "", "ninjs"), "", null, List.of());
 
-    assertThat(Entitlement.to(kill, wire.signOffsOf("rates")).includes(times)).isTrue();
-    assertThat(Entitlement.to(first, wire.signOffsOf("rates")).includes(times)).isFalse();
+    assertThat(Entitlement.to(kill, wire.signOffsOf("rates"), wire.lastLoss()).includes(times))
+        .isTrue();
+    assertThat(Entitlement.to(first, wire.signOffsOf("rates"), wire.lastLoss()).includes(times))
+        .isFalse();
   }
 
   /// Returns its id.

@@ -2,7 +2,6 @@ package org.quillhouse.node.signoff;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +11,11 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.Customer.Purchase;
 import org.quillhouse.node.signoff.customer.CustomerRecords;
+import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.node.signoff.customer.Entitlement;
 import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffSummary;
-import org.quillhouse.trials.KnownBug;
 
 /// Which customers get a sign-off. `DeliveryTest` has real nodes.
 class EntitlementTest {
@@ -170,23 +169,24 @@ class EntitlementTest {
 
     Customer buyer =
         buying(desk("sport"), new Customer.Past(desk("markets"), wire.now.plusSeconds(1)));
-    times.readership = readerOf(buyer, true, Instant.MIN);
+    times.readership = readerOf(buyer, true);
 
     assertThat(times.idsAt(wire.now)).containsExactly(release.id(), corrections.getFirst());
   }
 
   @Test
-  void afterTheRecordsAloneAreRebuiltEverybodyGetsALaterKillOfAnOlderItem() {
+  void afterTheRecordsAloneAreRebuiltEverybodyGetsEveryKillOfAnOlderItemAndNoneOfANewer() {
     SignOffSummary older = sign(wire.release("crush"), "sport");
-    wire.sign(wire.next(SignOffKind.KILL, sign(wire.release("crush"), "sport")));
-    wire.now = wire.now.plusSeconds(60);
+    SignOffSummary before =
+        wire.sign(wire.next(SignOffKind.KILL, sign(wire.release("crush"), "sport")));
+    loseOnlyTheRecords();
     FakeWire.Customer times = wire.customer();
-    times.readership = readerOf(buying(desk("world")), true, wire.now);
-
+    times.readership = readerOf("world", true);
     wire.sign(wire.next(SignOffKind.KILL, sign(wire.release("crush"), "sport")));
-    SignOffSummary kill = wire.sign(wire.next(SignOffKind.KILL, older));
 
-    assertThat(times.idsAt(wire.now)).containsExactly(kill.id());
+    SignOffSummary after = wire.sign(wire.next(SignOffKind.KILL, older));
+
+    assertThat(times.idsAt(wire.now)).containsExactly(before.id(), after.id());
   }
 
   @Test
@@ -202,53 +202,88 @@ class EntitlementTest {
   }
 
   @Test
-  @KnownBug("whether it gets the correction")
-  void aCustomerThatHadAnItemByALostUpdateGetsItsCorrection() {
+  void
+      aCustomerThatHadAnItemByALostUpdateGetsAWordlessHoldForItsCorrectionUntilThatUpdateIsRepeated() {
     SignOffSummary first = sign(wire.release("crush"), "sport");
     var backup = wire.snapshot();
-    assertThat(gets(buying(desk("world")), sign(wire.next(SignOffKind.UPDATE, first), "world")))
-        .isTrue();
+    SignOffSummary lost = sign(wire.next(SignOffKind.UPDATE, first), "world");
     wire.now = wire.now.plusSeconds(60);
     wire.restore(backup);
+    FakeWire.Ask ask = wire.ask("crush", "eve", SignOffKind.CORRECTION, first.id(), "Toll is 12");
+    ask.fields.put("headline", "Twelve dead");
+    SignOffSummary correction = sign(ask, "sport");
+    FakeWire.Customer times = wire.customer();
+    times.readership = readerOf("world", true);
 
-    assertThat(gets(buying(desk("world")), sign(wire.next(SignOffKind.CORRECTION, first), "sport")))
-        .as("whether it gets the correction")
-        .isTrue();
+    List<SignOffSummary> got = times.poll();
+
+    assertThat(got).extracting(SignOffSummary::kind).containsExactly(SignOffKind.HOLD);
+    assertThat(got.getFirst().uri()).isEqualTo(lost.uri());
+    assertThat(got.getFirst().revision()).isGreaterThan(lost.revision());
+    assertThat(got.toString()).doesNotContain("Toll", "Twelve", "sport", "words=SignedText");
+    assertThat(wire.fetch("crush", got.getFirst().id())).isEqualTo(200);
+    SignOffSummary repeated = sign(wire.next(SignOffKind.UPDATE, correction), "world");
+    assertThat(times.idsAt(wire.now)).containsExactly(repeated.id());
+    assertThat(repeated.revision()).isGreaterThan(got.getFirst().revision());
   }
 
   @Test
-  void aDelivererFetchesWordsThoughRecordsWereLost() {
+  void aCustomerThatHadAnItemByALostRecordGetsAHoldForItsCorrection() {
     SignOffSummary first = sign(wire.release("crush"), "world");
-    var records = new CustomerRecords(new TreeMap<>(), true, wire.now, true);
-    var words = Entitlement.to(first.id(), wire.signOffsOf("crush"));
+    loseOnlyTheRecords();
+    sign(wire.next(SignOffKind.CORRECTION, first), "world");
+    FakeWire.Customer times = wire.customer();
+    times.readership = readerOf("sport", true);
 
-    assertThat(records.shareOf("(deliver)", words)).isEqualTo(Readership.Share.GIVEN);
-    assertThat(records.shareOf("times", words)).isEqualTo(Readership.Share.DELAYED);
+    assertThat(times.poll()).extracting(SignOffSummary::kind).containsExactly(SignOffKind.HOLD);
   }
 
   @Test
-  @KnownBug("its share of the correction")
-  void aCustomerThatHadAnItemByALostRecordGetsItsCorrection() {
-    SignOffSummary first = sign(wire.release("crush"), "world");
+  void noHoldStandsInForACorrectionThatIsGivenOrOfAnItemThatIsNewerThanTheLoss() {
+    SignOffSummary older = sign(wire.release("crush"), "sport");
+    loseOnlyTheRecords();
+    SignOffSummary given = sign(wire.next(SignOffKind.CORRECTION, older), "world");
+    sign(wire.next(SignOffKind.CORRECTION, sign(wire.release("riot"), "world")), "world");
+    FakeWire.Customer times = wire.customer();
+    times.readership = readerOf("sport", true);
+
+    assertThat(times.idsAt(wire.now)).containsExactly(older.id(), given.id());
+    assertThat(wire.customer().poll()).noneMatch(it -> it.kind() == SignOffKind.HOLD);
+  }
+
+  @Test
+  void untilAnAdminConfirmsAUserWithNoRecordGetsOnlyStopsAndThenAllThatWasDelayed() {
+    SignOffSummary libel = sign(wire.release("libel"), "world");
+    SignOffSummary toll = sign(wire.release("toll"), "world");
+    loseOnlyTheRecords();
+    SignOffSummary kill = wire.sign(wire.next(SignOffKind.KILL, libel));
+    SignOffSummary correction = sign(wire.next(SignOffKind.CORRECTION, toll), "world");
+    FakeWire.Customer plain = wire.customer();
+
+    plain.readership =
+        () -> new CustomerRecords(new TreeMap<>(), true, wire.lastLoss(), true).ruleFor("plain");
+    assertThat(plain.idsAt(wire.now)).containsExactly(kill.id());
+    assertThat(plain.delayed).isEqualTo(3);
+
+    plain.readership =
+        () -> new CustomerRecords(new TreeMap<>(), true, wire.lastLoss(), false).ruleFor("plain");
+    assertThat(plain.idsAt(wire.now))
+        .containsExactlyInAnyOrder(libel.id(), toll.id(), correction.id());
+    assertThat(plain.delayed).isZero();
+  }
+
+  private void loseOnlyTheRecords() {
     wire.now = wire.now.plusSeconds(60);
-    var records =
-        new CustomerRecords(
-            new TreeMap<>(Map.of("times", buying(desk("sport")))), true, wire.now, true);
-    String correction = sign(wire.next(SignOffKind.CORRECTION, first), "world").id();
-
-    assertThat(records.shareOf("times", Entitlement.to(correction, wire.signOffsOf("crush"))))
-        .as("its share of the correction")
-        .isEqualTo(Readership.Share.GIVEN);
+    wire.rebuildFrom(Map.of(), Customers.STORED_AS);
   }
 
-  private static Readership readerOf(String desk, boolean isConfirmed) {
-    return readerOf(buying(desk(desk)), isConfirmed, Instant.MIN);
+  private Readership readerOf(String desk, boolean areCurrent) {
+    return readerOf(buying(desk(desk)), areCurrent);
   }
 
-  private static Readership readerOf(Customer customer, boolean isConfirmed, Instant lostAt) {
-    var records =
-        new CustomerRecords(new TreeMap<>(Map.of("times", customer)), isConfirmed, lostAt);
-    return () -> records.ruleFor("times");
+  private Readership readerOf(Customer customer, boolean areCurrent) {
+    var byName = new TreeMap<>(Map.of("times", customer));
+    return () -> new CustomerRecords(byName, areCurrent, wire.lastLoss(), false).ruleFor("times");
   }
 
   private SignOffSummary sign(FakeWire.Ask ask, String desk) {
@@ -257,7 +292,8 @@ class EntitlementTest {
   }
 
   private boolean gets(Customer customer, SignOffSummary item) {
-    return Entitlement.to(item.id(), wire.signOffsOf(item.story())).includes(customer);
+    return Entitlement.to(item.id(), wire.signOffsOf(item.story()), wire.lastLoss())
+        .includes(customer);
   }
 
   private static Purchase desk(String name) {

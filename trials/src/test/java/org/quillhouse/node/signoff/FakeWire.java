@@ -250,10 +250,14 @@ public final class FakeWire {
   /// Whether homes that cannot serve still answer, as they do while they wait for an operator.
   public boolean hidesOutages;
 
+  /// The requests for words that a restore or a repair has named as having lost their verdicts.
+  final List<SignOffRecord> dropped = new ArrayList<>();
+
   SignOffLimit limit = SignOffLimit.forHeap(512 << 20);
   private final AtomicInteger starts = new AtomicInteger();
   private final Map<String, Rebuilds.Loss> lastLosses = new HashMap<>();
   private Rebuilds.Loss restored = Rebuilds.Loss.NEVER;
+  private Rebuilds.Loss lastLoss = Rebuilds.Loss.NEVER;
   private long rebuild;
   private int asks;
 
@@ -301,10 +305,15 @@ public final class FakeWire {
   public int fetch(String story, String id) {
     return statusOf(() -> {
       SignOffs known = signOffsOf(story);
-      SignOffRecord signOff = known.find(id).orElseThrow(CustomerAccess::notFound);
+      SignOffRecord signOff = known.findWithStandIns(id).orElseThrow(CustomerAccess::notFound);
       new CustomerAccess(node().feed.publisher(), () -> now).check(known, signOff);
       return signOff;
     });
+  }
+
+  /// In any shard.
+  public Rebuilds.Loss lastLoss() {
+    return lastLoss;
   }
 
   /// All that is stored, as a disk or a backup has it.
@@ -317,6 +326,7 @@ public final class FakeWire {
   /// A rebuild takes the stories whose ids start with `prefix` back to what an old disk has.
   public void rebuildFrom(Map<String, List<Edit.SignOff>> disk, String prefix) {
     rebuild++;
+    lastLoss = new Rebuilds.Loss(rebuild, now);
     for (String story : List.copyOf(stories.keySet())) {
       if (story.startsWith(prefix)) {
         stories.put(story, new ArrayList<>(disk.getOrDefault(story, List.of())));
@@ -344,6 +354,7 @@ public final class FakeWire {
         node,
         prefix -> stories.keySet().stream().filter(it -> it.startsWith(prefix)).toList(),
         patience,
+        dropped::add,
         () -> now);
   }
 
@@ -362,6 +373,7 @@ public final class FakeWire {
     stories.clear();
     lastLosses.clear();
     restored = new Rebuilds.Loss(Rebuilds.NONE, now);
+    lastLoss = restored;
     bringBack(backup);
     var ledgers = new RestoredLedgers(now, new SplittableRandom(starts.get()));
     backup.forEach((story, edits) -> {
@@ -372,6 +384,7 @@ public final class FakeWire {
     for (String story : List.copyOf(ledgers.stories())) {
       node().enterAll(story, ledgers.statementsFor(story, node().read(story)));
     }
+    dropped.addAll(ledgers.dropped());
     return ledgers.held().stream().map(SignOffRecord::id).toList();
   }
 

@@ -29,11 +29,11 @@ import org.quillhouse.node.signoff.FakeWire.Ask;
 import org.quillhouse.node.signoff.FakeWire.Customer;
 import org.quillhouse.node.signoff.FakeWire.FakeNode;
 import org.quillhouse.node.signoff.item.SignOffKind;
+import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.WireItem;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.trials.KnownBug;
 
 /// The wire after a restore, a rebuild, and the return of a disk that was given up.
 /// `AfterRecoverTest` and `BackupTest` have real nodes.
@@ -148,7 +148,7 @@ class WireAfterLossTest {
     int status = wire.node().statusOf(hold);
     goBackTo(old, false);
 
-    assertThat(customer.idsAt(NOON)).contains(hold.id());
+    assertThat(customer.poll()).extracting(SignOffSummary::kind).contains(SignOffKind.HOLD);
     assertThat(status).isEqualTo(413);
   }
 
@@ -169,7 +169,7 @@ class WireAfterLossTest {
 
   @ParameterizedTest
   @EnumSource(names = {"UPDATE", "HOLD", "KILL"})
-  void wordsThatLostARaceAreRefusedAgainIfTheBackupHasTheWinnersVerdict(SignOffKind kind) {
+  void wordsThatLostARaceAreNotListedIfTheBackupHasOnlyTheWinnersVerdict(SignOffKind kind) {
     SignOffSummary first = wire.sign(wire.release("toll"));
     Ask update = fileWithNoVerdict(wire.next(UPDATE, first));
     SignOffSummary winner = wire.sign(wire.next(kind, first));
@@ -179,7 +179,7 @@ class WireAfterLossTest {
     wire.restore(backup);
 
     assertThat(wire.signOffsOf("toll").ids()).containsExactly(first.id(), winner.id());
-    assertThat(wire.node().statusOf(update)).isEqualTo(422);
+    assertThat(wire.node().statusOf(update)).isEqualTo(410);
   }
 
   @Test
@@ -192,32 +192,36 @@ class WireAfterLossTest {
 
     assertThat(customer.idsAt(NOON)).containsExactly(first.id());
     for (Ask update : List.of(one, other)) {
-      assertThat(wire.fetch("toll", update.id())).isEqualTo(410);
+      assertThat(wire.fetch("toll", update.id())).isEqualTo(404);
       assertThat(wire.node().statusOf(update)).isEqualTo(410);
     }
+    assertThat(wire.dropped).extracting(SignOffRecord::id).containsExactly(one.id(), other.id());
   }
 
-  @Test
-  @KnownBug("the restored kill's fields")
-  void aKillThatCameDuringABackupAsItsEmbargoEndedKeepsItsSlug() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKillWhoseVerdictIsLostComesBackUnderANewIdAndNotAsItselfWithoutItsSlug(boolean isRestore) {
     Ask release = wire.release("rates").until(EMBARGO);
     release.fields.put("slug", "RATES");
     SignOffSummary first = wire.sign(release);
     wire.now = EMBARGO.plusSeconds(1);
     Ask kill = fileWithNoVerdict(wire.next(KILL, first));
     var backup = wire.snapshot();
-    assertThat(wire.sign(kill).fields()).containsEntry("slug", "RATES");
+    SignOffSummary live = wire.sign(kill);
+    assertThat(live.fields()).containsEntry("slug", "RATES");
 
-    wire.restore(backup);
+    goBackTo(backup, isRestore);
 
-    assertThat(wire.signOffsOf("rates").summaryOf(kill.id()).fields())
-        .as("the restored kill's fields")
-        .containsEntry("slug", "RATES");
+    assertThat(wire.signOffsOf("rates").ids()).doesNotContain(kill.id());
+    assertThat(wire.itemOf(first).state()).isEqualTo(WireItem.State.KILLED);
+    SignOffSummary heard = customer.poll().getLast();
+    assertThat(heard.kind()).isEqualTo(KILL);
+    assertThat(heard.revision()).isGreaterThan(live.revision());
   }
 
-  @Test
-  @KnownBug("the restored story's sign-offs")
-  void aHoldThatWonARaceDuringABackupIsRestoredAsItWas() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHoldThatWonARaceWithNoSurvivingVerdictIsRepeatedAndTheLoserIsNotListed(boolean isRestore) {
     SignOffSummary first = wire.sign(wire.release("toll"));
     Ask update = fileWithNoVerdict(wire.next(UPDATE, first));
     Ask hold = fileWithNoVerdict(wire.next(SignOffKind.HOLD, first));
@@ -225,14 +229,29 @@ class WireAfterLossTest {
     assertThat(wire.sign(hold).revision()).isEqualTo(2);
     assertThat(wire.node().statusOf(update)).isEqualTo(422);
 
-    wire.restore(backup);
+    goBackTo(backup, isRestore);
 
-    assertThat(customer.idsAt(NOON)).containsExactly(first.id(), hold.id());
-    SignOffs restored = wire.signOffsOf("toll");
-    assertThat(restored.ids())
-        .as("the restored story's sign-offs")
-        .containsExactly(first.id(), hold.id());
-    assertThat(restored.summaryOf(hold.id()).revision()).isEqualTo(2);
+    String repeat = wire.itemOf(first).latest();
+    assertThat(wire.itemOf(first).state()).isEqualTo(WireItem.State.HELD);
+    assertThat(repeat).isNotIn(hold.id(), update.id());
+    assertThat(wire.signOffsOf("toll").ids()).containsExactly(first.id(), repeat);
+    assertThat(customer.idsAt(NOON)).containsExactly(first.id(), repeat);
+    assertThat(List.of(hold, update)).allMatch(it -> wire.node().statusOf(it) == 410);
+    assertThat(wire.dropped).extracting(SignOffRecord::uri).containsExactly(first.uri());
+  }
+
+  @Test
+  void aStopOfAnItemWithNoKnownWordsIsHeardButSetsNoStateOfItsStory() {
+    SignOffSummary first = wire.sign(wire.release("toll"));
+    wire.restore(wire.snapshot());
+    String madeUp = first.uri().replace(first.id(), "0".repeat(32));
+
+    SignOffSummary kill = wire.sign(wire.ask("toll", "otto", KILL, madeUp, ""));
+
+    assertThat(customer.idsAt(NOON)).contains(kill.id());
+    assertThat(wire.signOffsOf("toll").itemsWithWords(NOON))
+        .extracting(WireItem::state)
+        .containsExactly(WireItem.State.RELEASED);
   }
 
   @ParameterizedTest

@@ -256,6 +256,7 @@ final class AfterRecoverTest {
                         "cluster", "recover", "--keep-tokens", "--dir", cluster.dir().toString())
                     .status())
             .isZero());
+    cluster.confirm();
   }
 
   static List<Node> homesOfTheFeed(LocalCluster cluster) {

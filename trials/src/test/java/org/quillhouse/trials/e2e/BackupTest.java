@@ -215,6 +215,7 @@ class BackupTest {
   }
 
   private void readAndKillWithoutLoadingTheDraft(LocalCluster cluster, Node node, String signOff) {
+    cluster.confirm();
     try (var wire = new SignOffFixture(cluster, scratch.resolve("wire"))) {
       assertThat(SignOffFixture.ids(wire.poll(node))).containsExactly(signOff);
       assertThat(wire.fetch(node, "flash", signOff, "text").body()).isEqualTo("Guilty.");

@@ -18,7 +18,6 @@ import org.quillhouse.node.disk.FileTrees;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.sync.Placement;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 
@@ -95,8 +94,7 @@ final class CustomersAfterRestoreTest {
   }
 
   @Test
-  @KnownBug("the answer to a kill of a made-up item")
-  void butNotOneThatHeHasMadeUp(@TempDir Path dir) {
+  void anOutsidersKillOfAMadeUpItemSetsNoStateOfTheStory(@TempDir Path dir) {
     Path backup = dir.resolve("desk.backup");
     try (var old = small().start()) {
       var eve = new ApiUser(old, old.node("n1"), old.token("eve", "editor"));
@@ -112,10 +110,13 @@ final class CustomersAfterRestoreTest {
       var kill =
           SignOffFixture.request("kill").put("follows", "urn:quillhouse:libel:" + "0".repeat(32));
 
-      assertThat(otto.send("POST", "/stories/libel/sign-offs", kill.toString()).status())
-          .isIn(200, 404)
-          .as("the answer to a kill of a made-up item")
-          .isEqualTo(404);
+      otto.json("POST", "/stories/libel/sign-offs", kill.toString());
+
+      fresh.confirm();
+      var eve = new ApiUser(fresh, fresh.node("n1"), fresh.token("eve", "editor"));
+      eventually(() -> assertThat(eve.json("/stories").toString()).contains("libel"));
+      assertThat(eve.json("/stories").toString()).doesNotContain("killed");
+      assertThat(eve.json("/stories/libel/sign-offs").toString()).contains("otto", "killed");
     }
   }
 
@@ -177,11 +178,12 @@ final class CustomersAfterRestoreTest {
   }
 
   @Test
-  @KnownBug("the unbought items")
-  void norDoesItIfEveryDiskThatKnewOfItIsLost() {
+  void aCustomerWhoseRecordWasLostWithEveryDiskThatKnewOfItGetsNoUnboughtWords() {
     try (var cluster = small().start()) {
-      loseWithTwoDisks(
-          cluster, () -> ApiUser.command(cluster, "customer", "set", "times", "--desk", "sport"));
+      String record =
+          loseWithTwoDisks(
+              cluster,
+              () -> ApiUser.command(cluster, "customer", "set", "times", "--desk", "sport"));
 
       var eve = new ApiUser(cluster, cluster.node("n3"), cluster.token("eve", "editor"));
       eve.json("PUT", "/stories/toll/text", "Forty dead.");
@@ -189,6 +191,13 @@ final class CustomersAfterRestoreTest {
 
       var times = new ApiUser(cluster, cluster.node("n3"), cluster.token("times", "wire"));
       assertThat(times.json("/wire").get("items")).as("the unbought items").isEmpty();
+
+      assertThat(cluster.confirm()).contains("times: desks sport", "put back");
+
+      assertThat(ApiUser.command(cluster, "customer", "list")).contains(record);
+      assertThat(times.json("/wire").get("items")).isEmpty();
+      var plain = new ApiUser(cluster, cluster.node("n3"), cluster.token("plain", "wire"));
+      assertThat(plain.json("/wire").get("items")).hasSize(1);
     }
   }
 

@@ -20,7 +20,6 @@ import org.quillhouse.node.delivery.DeliveryProgress.Checkpoint;
 import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.sync.node.access.AccessRecord;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -189,6 +188,9 @@ final class DamagedBackupTest {
       JsonNode page = times.json("/wire");
       assertThat(page.get("items").findValuesAsString("id")).containsExactly(kill);
       ApiUser.command(fresh, "customer", "set", "times");
+      assertThat(herald.json("/wire").get("items").findValuesAsString("id")).containsExactly(kill);
+      ApiUser.command(fresh, "customer", "set", "herald", "--desk", "sport");
+      fresh.confirm();
       assertThat(
               times.json("/wire?cursor=" + page.get("cursor").asString()).findValuesAsString("id"))
           .contains(toll);
@@ -228,6 +230,7 @@ final class DamagedBackupTest {
         }
 
         ApiUser.command(fresh, set);
+        fresh.confirm();
 
         Process deliverer = DeliveryTest.delivererOf(fresh);
         try {
@@ -305,7 +308,6 @@ final class DamagedBackupTest {
   }
 
   @Test
-  @KnownBug("what was pushed")
   void aKillIsPushedThoughNoDelivererRemembersThePlace() throws IOException {
     Path file = dir.resolve("desk.backup");
     try (var herald = PushReceiver.start()) {
@@ -325,9 +327,12 @@ final class DamagedBackupTest {
         String kill = killAndSetAgain(fresh, herald, libel);
         var eve = new ApiUser(fresh, fresh.node("n2"), fresh.token("eve", "editor"));
 
-        awaitPush(fresh, herald, eve.sign("toll", "release", null));
+        fresh.confirm();
+        String release = eve.sign("toll", "release", null);
 
-        assertThat(herald.ids()).as("what was pushed").contains(kill);
+        whileDelivering(
+            fresh,
+            () -> Eventually.eventually(() -> assertThat(herald.ids()).contains(release, kill)));
       }
     }
   }

@@ -59,6 +59,7 @@ class LostSiteTest {
       assertThat(restored.restore(offSite).orThrow()).contains("all that was saved before");
       restored.nodes().forEach(restored::start);
       restored.awaitReady();
+      restored.confirm();
       Node node = restored.node("n2");
       assertThat(LaptopUsers.savedText(restored, node, "crash")).isEqualTo("Four dead.");
       assertThat(LaptopUsers.savedText(restored, node, "budget")).isEqualTo("Taxes rise.");
@@ -115,6 +116,7 @@ class LostSiteTest {
       assertThat(restored.restore(offSite).orThrow()).contains("Some shards then stopped");
       restored.nodes().forEach(restored::start);
       restored.awaitReady();
+      restored.confirm();
       try (var desk = new SignOffFixture(restored, dir.resolve("new"))) {
         assertThat(SignOffFixture.ids(desk.poll(restored.node("n2")))).endsWith(kill);
         assertThat(desk.signOffs(restored.node("n2"), story)).hasSize(2);

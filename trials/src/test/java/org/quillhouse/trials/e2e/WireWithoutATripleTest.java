@@ -69,6 +69,7 @@ final class WireWithoutATripleTest {
       String printed = cluster.restore(Path.of(backup), options).orThrow();
       cluster.nodes().forEach(cluster::start);
       cluster.awaitReady();
+      cluster.confirm();
       try (var desk = new SignOffFixture(cluster, laptops)) {
         Node node = cluster.nodes().getFirst();
         assertThat(ids(desk.poll(node))).hasSameElementsAs(out);

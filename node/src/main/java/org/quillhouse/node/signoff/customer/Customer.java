@@ -1,9 +1,11 @@
 package org.quillhouse.node.signoff.customer;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.signoff.item.SignOffRecord;
@@ -55,9 +57,36 @@ public record Customer(
   public record Past(Purchase purchase, Instant until) {
     static final Instant OPEN = Instant.parse("9999-01-01T00:00:00Z");
 
+    /// Ends a purchase that is replaced between a loss and its confirmation. The change may repeat
+    /// a lost one of any age, so nothing is known to have been given by that purchase.
+    public static final Instant UNKNOWN = Instant.EPOCH;
+
     boolean isOpen() {
       return until.equals(OPEN);
     }
+  }
+
+  /// The record after a `customer set`.
+  ///
+  /// @param present where pushes are to begin, unless it has them already
+  /// @param end of the present purchase, if that changes
+  public Customer changedTo(Terms next, String nextSecret, FeedPlace present, Instant end) {
+    var past = new ArrayList<>(earlier);
+    Purchase ended = terms.purchase;
+    if (!ended.equals(next.purchase)) {
+      past.removeIf(it -> it.purchase.equals(ended) && !it.until.isAfter(end));
+      past.add(new Past(ended, end));
+    }
+    return new Customer(
+        next,
+        nextSecret,
+        next.push.isEmpty() ? null : Objects.requireNonNullElse(pushFrom, present),
+        past);
+  }
+
+  /// Whether an operator would set the two in the same way.
+  public boolean isSetLike(Customer other) {
+    return terms.equals(other.terms) && secret.equals(other.secret);
   }
 
   /// The same, with `end` for each earlier purchase that is still open.

@@ -1,32 +1,40 @@
 package org.quillhouse.node.signoff.customer;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
 
 /// The customers' records, as one request found them.
 ///
-/// @param isConfirmed whether they have every change that was acknowledged before they were asked
-///   for. Otherwise they are the last that this node has stored.
-/// @param lostAt when a restore or a rebuild may last have taken changes from them
-/// @param lacksSome whether a user with no record may have had one
+/// @param areCurrent whether they have every change that was acknowledged before they were asked
+///   for, and was not lost. Otherwise they are the last that this node has stored.
+/// @param loss the cluster's last restore or rebuild
+/// @param awaitAdmin whether no admin has confirmed them since that
 public record CustomerRecords(
-    SortedMap<String, Customer> byName, boolean isConfirmed, Instant lostAt, boolean lacksSome) {
+    SortedMap<String, Customer> byName,
+    boolean areCurrent,
+    Rebuilds.Loss loss,
+    boolean awaitAdmin) {
   /// The user as whom a deliverer fetches items. Its permits say who gets them.
   public static final String DELIVERER = "(deliver)";
 
-  public CustomerRecords(SortedMap<String, Customer> byName, boolean isConfirmed, Instant lostAt) {
-    this(byName, isConfirmed, lostAt, false);
+  /// Whether words may be given or left out by them.
+  public boolean isConfirmed() {
+    return areCurrent && !awaitAdmin;
+  }
+
+  public Entitlement entitlementTo(String id, SignOffs signOffs) {
+    return Entitlement.to(id, signOffs, loss);
   }
 
   public Readership.Rule ruleFor(String user) {
     return new Readership.Rule() {
       @Override
       public Readership.Share shareOf(String id, SignOffs signOffs) {
-        return CustomerRecords.this.shareOf(user, Entitlement.to(id, signOffs));
+        return CustomerRecords.this.shareOf(user, entitlementTo(id, signOffs));
       }
 
       @Override
@@ -39,7 +47,7 @@ public record CustomerRecords(
   /// Whether the user may have had another purchase since this sign-off was taken.
   public boolean mayHaveChangedSince(String user, SignOffRecord signOff) {
     Customer customer = byName.get(user);
-    return !isConfirmed
+    return !areCurrent
         || (customer != null
             && customer.earlier().stream().anyMatch(it -> signOff.takenAt().isBefore(it.until())));
   }
@@ -47,20 +55,12 @@ public record CustomerRecords(
   /// Records that may be old give only holds and kills, and leave nothing out.
   public Readership.Share shareOf(String user, Entitlement entitlement) {
     Customer customer = byName.get(user);
-    if (customer == null && lacksSome && !user.equals(DELIVERER)) {
-      return entitlement.signOff().kind().hasWords()
-          ? Readership.Share.DELAYED
-          : Readership.Share.GIVEN;
+    if (isConfirmed() || entitlement.isForNobody()) {
+      return entitlement.includes(customer) ? Readership.Share.GIVEN : Readership.Share.LEFT_OUT;
     }
     // A node that has stored no records cannot tell who has none.
-    boolean isIncluded =
-        customer == null
-            ? isConfirmed || !byName.isEmpty()
-            : entitlement.includes(customer) || entitlement.stopsWordsFromBefore(lostAt);
-    if (isConfirmed) {
-      return isIncluded ? Readership.Share.GIVEN : Readership.Share.LEFT_OUT;
-    }
-    return isIncluded && !entitlement.signOff().kind().hasWords()
+    boolean isKnown = areCurrent || !byName.isEmpty() || entitlement.mayBeAnywhere();
+    return entitlement.isStop() && isKnown && entitlement.includes(customer)
         ? Readership.Share.GIVEN
         : Readership.Share.DELAYED;
   }

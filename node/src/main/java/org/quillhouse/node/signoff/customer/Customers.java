@@ -2,6 +2,7 @@ package org.quillhouse.node.signoff.customer;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -14,7 +15,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
@@ -48,7 +48,7 @@ public final class Customers {
 
   private static final int SECRET_BYTES = 32;
 
-  /// One of the two is set, or neither if earlier entries were lost.
+  /// One of the two is set, or neither in a note of a loss that release 0.3.0 made.
   private record Entry(@Nullable Customer customer, @Nullable String provider) {}
 
   /// @param tags change whenever a customer's terms or secret do, and never come back
@@ -56,8 +56,7 @@ public final class Customers {
       SortedMap<String, Customer> byName,
       Map<String, String> tags,
       List<String> providers,
-      boolean isEmpty,
-      boolean wereLost) {
+      SortedMap<String, List<Customer>> histories) {
     String provider() {
       return providers.isEmpty() ? "" : providers.getLast();
     }
@@ -75,10 +74,10 @@ public final class Customers {
   private final StatementStore statements;
   private final MediaTopics topics;
   private final UnrecordedCustomers unrecorded;
-  private final Rebuilds rebuilds;
+  private final WireLoss loss;
 
   public Customers(StatementStore statements, Rebuilds rebuilds, MediaTopics topics, Path data) {
-    this.rebuilds = rebuilds;
+    loss = new WireLoss(rebuilds);
     unrecorded = new UnrecordedCustomers(statements, rebuilds.quorum());
     this.statements = statements;
     this.topics = topics;
@@ -117,6 +116,8 @@ public final class Customers {
   /// @param inReach fails at once for homes that are down
   public CustomerRecords current(StatementStore inReach)
       throws InterruptedException, CoreBusyException {
+    // First, since an admin sets records before confirming them.
+    long confirmed = loss.lastConfirmed();
     boolean areAnnounced = unrecorded.areRecordsAnnounced();
     Optional<Records> read =
         areAnnounced || ledger.isAnnounced()
@@ -124,11 +125,13 @@ public final class Customers {
             : Optional.empty();
     boolean isBehind = ledger.isBehind();
     Records records = read.orElseGet(ledger::lastKnown);
+    // Last, since a node that was away may have heard of it only in the course of that read.
+    Rebuilds.Loss last = loss.last();
     return new CustomerRecords(
         records.byName,
         read.isPresent() || (records.byName.isEmpty() && !isBehind && !areAnnounced),
-        rebuilds.lastLoss().at(),
-        records.wereLost);
+        last,
+        WireLoss.isAfter(last, confirmed));
   }
 
   List<String> namesWithOpenPurchases() throws InterruptedException, CoreBusyException {
@@ -139,18 +142,34 @@ public final class Customers {
             .toList();
   }
 
-  /// Records it if a rebuild has left fewer records than there were. From then on, a user with no
-  /// record may be one whose record was lost.
-  public void noteIfLost() throws InterruptedException, CoreBusyException {
-    int count = unrecorded.announcedCount();
-    Predicate<Records> isUnnoted = it -> !it.wereLost && (it.isEmpty || it.byName.size() < count);
-    if (rebuilds.latest() != Rebuilds.NONE
-        && ledger.isAnnounced()
-        && isUnnoted.test(ledger.readFrom(statements))) {
-      String note = Json.MAPPER.writeValueAsString(new Entry(null, null));
-      ledger.change(it -> Optional.of(note).filter(_ -> isUnnoted.test(it)));
-      LOG.error(
-          "Customers' records are lost. One with none gets no words until its `customer set`");
+  public WireLoss loss() {
+    return loss;
+  }
+
+  /// Every record that each customer has had, as far as no loss has taken it, and the present one
+  /// last. Throws a 503 if the records' homes are out of reach.
+  public SortedMap<String, List<Customer>> histories()
+      throws InterruptedException, CoreBusyException {
+    return ledger.readFrom(statements).histories;
+  }
+
+  /// Puts back a record that was lost, unless the customer has been set since it had `known`.
+  ///
+  /// @param known null if it had no record
+  public void putBack(Customer lost, @Nullable Customer known)
+      throws InterruptedException, CoreBusyException {
+    announceIfFirst();
+    ledger.change(records -> {
+      Customer present = records.byName.get(lost.terms().name());
+      boolean isUnchanged = present == null || (known != null && present.isSetLike(known));
+      return Optional.of(Json.MAPPER.writeValueAsString(new Entry(lost, null)))
+          .filter(_ -> isUnchanged);
+    });
+  }
+
+  private void announceIfFirst() throws InterruptedException, CoreBusyException {
+    if (ledger.readFrom(statements).byName.isEmpty()) {
+      unrecorded.announceRecords();
     }
   }
 
@@ -176,13 +195,12 @@ public final class Customers {
     CustomerRecords records = current(inReach);
     if (records.byName().containsKey(user)
         || !records.isConfirmed()
-        || records.lacksSome()
         || unrecorded.hasMarked(user)) {
       return records;
     }
     return unrecorded.tryMark(user, inReach)
         ? current(inReach)
-        : new CustomerRecords(records.byName(), false, records.lostAt());
+        : new CustomerRecords(records.byName(), false, records.loss(), false);
   }
 
   /// Adds the agency's name and the subjects' names to a new sign-off's fields, so that its item
@@ -209,14 +227,12 @@ public final class Customers {
   /// Unless it draws a new secret, it is safe to repeat.
   ///
   /// @param present where pushes are to begin, unless the customer has them already
-  /// @param check gets the tag of a record that is about to be replaced, and may throw
+  /// @param check gets a record that is about to be replaced, and may throw
   public Tagged set(
-      Customer.Terms terms, boolean hasNewSecret, FeedPlace present, Consumer<String> check)
+      Customer.Terms terms, boolean hasNewSecret, FeedPlace present, Consumer<Tagged> check)
       throws InterruptedException, CoreBusyException {
-    noteIfLost();
-    if (ledger.readFrom(statements).byName.isEmpty()) {
-      unrecorded.announceRecords();
-    }
+    announceIfFirst();
+    Instant end = loss.awaitsAdmin() ? Customer.Past.UNKNOWN : Customer.Past.OPEN;
     var random = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(random);
     String secret = "whsec_" + Base64.getEncoder().encodeToString(random);
@@ -227,19 +243,20 @@ public final class Customers {
             secret,
             null,
             unrecorded.hasHadEverything(name)
-                ? List.of(new Customer.Past(Customer.Purchase.EVERYTHING, Customer.Past.OPEN))
+                ? List.of(new Customer.Past(Customer.Purchase.EVERYTHING, end))
                 : List.of());
     Records after =
         ledger.change(it -> {
           Customer was = it.byName.getOrDefault(name, first);
-          Customer next = changed(was, terms, hasNewSecret ? secret : was.secret(), present);
+          Customer next = was.changedTo(terms, hasNewSecret ? secret : was.secret(), present, end);
           if (next.equals(it.byName.get(name))) {
             return Optional.empty();
           }
-          Optional.ofNullable(it.tags.get(name)).ifPresent(check);
+          if (it.byName.containsKey(name)) {
+            check.accept(it.tagged(name));
+          }
           return Optional.of(Json.MAPPER.writeValueAsString(new Entry(next, null)));
         });
-    unrecorded.announceCount(after.byName.size());
     return after.tagged(name);
   }
 
@@ -273,7 +290,6 @@ public final class Customers {
 
   public void setProvider(String name, Conditions conditions)
       throws InterruptedException, CoreBusyException {
-    noteIfLost();
     ledger.change(it -> {
       if (it.provider().equals(name)) {
         return Optional.empty();
@@ -284,42 +300,25 @@ public final class Customers {
     });
   }
 
-  private static Customer changed(
-      Customer was, Customer.Terms terms, String secret, FeedPlace present) {
-    var earlier = new ArrayList<>(was.earlier());
-    Customer.Purchase ended = was.terms().purchase();
-    if (!ended.equals(terms.purchase())) {
-      earlier.removeIf(it -> it.purchase().equals(ended));
-      earlier.add(new Customer.Past(ended, Customer.Past.OPEN));
-    }
-    return new Customer(
-        terms,
-        secret,
-        terms.push().isEmpty() ? null : Objects.requireNonNullElse(was.pushFrom(), present),
-        earlier);
-  }
-
   private static Records recordsIn(List<String> entries) {
     var byName = new TreeMap<String, Customer>();
     var providers = new ArrayList<String>();
-    boolean wereLost = false;
+    var histories = new TreeMap<String, List<Customer>>();
     var tags = new HashMap<String, String>();
     for (int place = 0; place < entries.size(); place++) {
       Entry entry = Json.MAPPER.readValue(entries.get(place), Entry.class);
-      wereLost |= entry.customer == null && entry.provider == null;
       Optional.ofNullable(entry.provider).ifPresent(providers::add);
       if (entry.customer != null) {
         Customer next = entry.customer;
         Customer was = byName.put(next.terms().name(), next);
-        if (was == null
-            || !was.terms().equals(next.terms())
-            || !was.secret().equals(next.secret())) {
+        if (was == null || !was.isSetLike(next)) {
+          histories.computeIfAbsent(next.terms().name(), _ -> new ArrayList<>()).add(next);
           // After a loss, another record can have the same place.
           String hash = SignedText.sha256Of(entries.get(place)).substring(0, 16);
           tags.put(next.terms().name(), "\"%d-%s\"".formatted(place, hash));
         }
       }
     }
-    return new Records(byName, tags, providers, entries.isEmpty(), wereLost);
+    return new Records(byName, tags, providers, histories);
   }
 }

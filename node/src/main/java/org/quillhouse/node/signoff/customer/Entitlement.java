@@ -1,43 +1,67 @@
 package org.quillhouse.node.signoff.customer;
 
-import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.node.signoff.item.StandInHold;
 
 /// Says which customers get one sign-off. New words go to those who have bought them. A correction,
 /// a hold, its lifting and a kill also go to all who could have had earlier words of the item,
 /// though its desk or their purchase has changed since. So does an update that withdraws one of
 /// those.
 ///
-/// @param earlier the item's other words that may have gone out. It is empty if a loss may have
-///   taken some, so that anybody could have had them.
-public record Entitlement(SignOffRecord signOff, Optional<List<SignOffRecord>> earlier) {
-  public static Entitlement to(String id, SignOffs signOffs) {
-    SignOffRecord signOff = signOffs.find(id).orElseThrow();
-    return new Entitlement(
-        signOff, signOffs.amends(id) ? signOffs.wordsOutBefore(id) : Optional.of(List.of()));
+/// After a loss, anybody may have had any older item. So everybody gets its holds and kills, and
+/// whoever does not get its correction gets a [StandInHold].
+///
+/// @param earlier the item's other words that are known to have gone out, or to be in doubt
+/// @param mayBeAnywhere whether any customer may be using the item
+/// @param standsInFor that of the words, if this is a [StandInHold]
+public record Entitlement(
+    SignOffRecord signOff,
+    List<SignOffRecord> earlier,
+    boolean mayBeAnywhere,
+    @Nullable Entitlement standsInFor) {
+  /// @param loss the cluster's last, in any shard, since the records may have been in that
+  public static Entitlement to(String id, SignOffs signOffs, Rebuilds.Loss loss) {
+    SignOffRecord signOff = signOffs.findWithStandIns(id).orElseThrow();
+    String words = StandInHold.standsInFor(id).orElse(null);
+    if (words != null) {
+      boolean isNeeded = signOffs.isItemOlderThan(id, loss) && !signOffs.isKilled(id);
+      return new Entitlement(signOff, List.of(), isNeeded, to(words, signOffs, loss));
+    }
+    List<SignOffRecord> earlier = signOffs.amends(id) ? signOffs.wordsOutBefore(id) : List.of();
+    boolean mayBeAnywhere =
+        !signOff.kind().hasWords() && (earlier.isEmpty() || signOffs.isItemOlderThan(id, loss));
+    return new Entitlement(signOff, earlier, mayBeAnywhere, null);
   }
 
   /// The releases that had no ledgers gave every customer every item, and noted none of them.
-  public boolean includes(Customer customer) {
-    return (signOff.kind().hasWords() && customer.hasBought(signOff.fields()))
-        || earlier
-            .map(all ->
-                all.stream().anyMatch(it -> it.cameBeforeLedgers() || customer.couldHaveHad(it)))
-            .orElse(true);
-  }
-
-  /// Whether it is a hold or a kill that came after `time`, of words that came before.
-  boolean stopsWordsFromBefore(Instant time) {
-    return !signOff.kind().hasWords()
-        && !signOff.takenAt().isBefore(time)
-        && earlier.stream().flatMap(List::stream).anyMatch(it -> it.takenAt().isBefore(time));
+  ///
+  /// @param customer null for a user with no record, who gets all words
+  public boolean includes(@Nullable Customer customer) {
+    if (standsInFor != null) {
+      return mayBeAnywhere && !standsInFor.includes(customer);
+    }
+    return customer == null
+        || mayBeAnywhere
+        || (signOff.kind().hasWords() && customer.hasBought(signOff.fields()))
+        || earlier.stream().anyMatch(it -> it.cameBeforeLedgers() || customer.couldHaveHad(it));
   }
 
   /// Whether it [#includes] the customer, or did by an earlier purchase.
   public boolean hasIncluded(Customer customer) {
     return includes(customer) || (signOff.kind().hasWords() && customer.couldHaveHad(signOff));
+  }
+
+  /// Whether it is a hold or a kill that an editor has sent.
+  boolean isStop() {
+    return !signOff.kind().hasWords() && standsInFor == null;
+  }
+
+  /// Whether it is a [StandInHold] that nobody gets, whatever the records say.
+  public boolean isForNobody() {
+    return standsInFor != null && !mayBeAnywhere;
   }
 }

@@ -21,7 +21,6 @@ import org.quillhouse.sync.Names;
 /// For any thread but the core's.
 final class UnrecordedCustomers {
   private static final String RECORDS = "customers-have-records";
-  private static final String COUNT = "customers-counted";
   private static final GossipMap.Entry SET = new GossipMap.Entry(1, "");
   private static final Duration SPREADING_TIME = Duration.ofSeconds(2);
 
@@ -51,16 +50,6 @@ final class UnrecordedCustomers {
     if (!areEnough.test(quorum.orders().put(Map.of(RECORDS, SET), areEnough, SPREADING_TIME))) {
       throw HttpProblem.notNow("A cluster's first customer record needs two homes of every shard.");
     }
-  }
-
-  /// No record is ever deleted, so fewer than this shows that a rebuild has lost some.
-  int announcedCount() {
-    GossipMap.Entry count = quorum.orders().get(COUNT);
-    return count == null ? 0 : Math.toIntExact(count.epochSeconds());
-  }
-
-  void announceCount(int count) throws InterruptedException, CoreBusyException {
-    quorum.spreadInReach(Map.of(COUNT, new GossipMap.Entry(count, "")));
   }
 
   boolean areRecordsAnnounced() {

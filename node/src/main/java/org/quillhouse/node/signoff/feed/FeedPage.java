@@ -134,7 +134,8 @@ final class FeedPage {
     for (String id : ids.stream().filter(it -> decided.isListedAt(it, now)).toList()) {
       var listed = new ArrayList<SignOffSummary>();
       boolean isGiven = rule.join().shareOf(id, decided) == Readership.Share.GIVEN;
-      for (String each : isGiven ? withLatest(id, decided, rule.join()) : List.of(id)) {
+      List<String> signed = isGiven ? withLatest(id, decided, rule.join()) : List.of(id);
+      for (String each : signed.stream().flatMap(decided::withStandIn).toList()) {
         switch (rule.join().shareOf(each, decided)) {
           case GIVEN -> listed.add(decided.summaryOf(decided.forCustomers(each)).forCustomers());
           case DELAYED -> found.delayed.add(id);

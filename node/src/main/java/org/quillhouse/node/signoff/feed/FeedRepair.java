@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /// 1. Each volume that has a later one is filled, since readers and writers stop at the first that
 ///    is not full.
 /// 2. Each ledger gets back the verdicts that the log has copies of, and then decides on the log's
-///    other requests.
+///    other requests, as [WireRules] says of those whose verdicts may be lost.
 /// 3. Each sign-off that the log or the schedule lacks is filed again.
 /// 4. Words that have waited since before a loss are kept in, and a hold or a kill that has met
 ///    another branch of its item is repeated.
@@ -56,6 +56,11 @@ public final class FeedRepair {
     <T> T retry(ConcurrencyLimit.Work<T> step) throws InterruptedException, CoreBusyException;
   }
 
+  /// Hears of each request for words whose verdict is lost. Customers may have those words.
+  public interface Dropped {
+    void note(SignOffRecord words) throws InterruptedException, CoreBusyException;
+  }
+
   private record Hour(int lane, Instant start) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(FeedRepair.class);
@@ -66,6 +71,7 @@ public final class FeedRepair {
   private final SignOffStore store;
   private final Listing listing;
   private final Patience patience;
+  private final Dropped dropped;
   private final InstantSource clock;
   private final FeedLanes lanes;
   private final Publisher publisher;
@@ -78,7 +84,13 @@ public final class FeedRepair {
   /// The stories for which step 4 may have something to do.
   private final Set<String> toSettle = new TreeSet<>();
 
-  public FeedRepair(SignOffStore store, Listing listing, Patience patience, InstantSource clock) {
+  public FeedRepair(
+      SignOffStore store,
+      Listing listing,
+      Patience patience,
+      Dropped dropped,
+      InstantSource clock) {
+    this.dropped = dropped;
     this.patience = patience;
     this.clock = clock;
     this.store = store;
@@ -215,12 +227,18 @@ public final class FeedRepair {
   private void decideTheRest(List<Edit.SignOff> volume, Predicate<String> isWanted)
       throws InterruptedException, CoreBusyException {
     List<SignOffRecord> requests =
-        FeedLine.requestsIn(volume).stream()
-            .filter(it -> isWanted.test(it.story()))
-            .sorted(WireRules.ORDER_OF_REQUESTS)
-            .toList();
+        FeedLine.requestsIn(volume).stream().filter(it -> isWanted.test(it.story())).toList();
     for (SignOffRecord request : requests) {
       if (decided.add(request.id())) {
+        SignOffs known = patience.retry(() -> publisher.signOffsOf(request.story()));
+        if (request.kind().hasWords()
+            && publisher.rulesFor(known, clock.instant()).hasLostVerdict(known, request)) {
+          // Before its verdict, after which no repair would come to it again.
+          patience.retry(() -> {
+            dropped.note(request);
+            return true;
+          });
+        }
         publishAgain(request);
         toSettle.add(request.story());
       }

@@ -97,7 +97,12 @@ public final class Publisher {
   private SignOffs decide(SignOffs known, SignOffRecord filed, FeedLanes.Filing filing, Instant now)
       throws InterruptedException, CoreBusyException {
     WireRules rules = rulesFor(known, now);
-    SignOffs decided = ledgers.append(known, it -> rules.decide(it, filed));
+    // First, so that a node which dies here has not dropped the stop.
+    SignOffs repeated =
+        !filed.kind().hasWords() && rules.hasLostVerdict(known, filed)
+            ? publishAgain(known, rules.repeatOf(filed, rules.loss().rebuild()), now)
+            : known;
+    SignOffs decided = ledgers.append(repeated, it -> rules.decide(it, filed));
     store.announce(filed.story());
     Optional<WireEntry> verdict = decided.verdictOn(filed.id());
     if (verdict.isPresent()) {

@@ -3,10 +3,13 @@ package org.quillhouse.node.signoff.feed;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.node.signoff.item.StandInHold;
 
 /// Whom a page of the [Feed] is for. Any thread may call it.
 public interface Readership {
-  Readership EVERYBODY = () -> (_, _) -> Share.GIVEN;
+  /// Whoever gets all words needs no hold in their place.
+  Readership EVERYBODY =
+      () -> (id, _) -> StandInHold.standsInFor(id).isPresent() ? Share.LEFT_OUT : Share.GIVEN;
 
   /// What becomes of a sign-off that is out.
   enum Share {

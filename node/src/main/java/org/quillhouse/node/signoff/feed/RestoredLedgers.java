@@ -3,6 +3,8 @@ package org.quillhouse.node.signoff.feed;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +13,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.WireEntry;
@@ -26,10 +30,15 @@ public final class RestoredLedgers {
   private final RandomGenerator random;
   private final DecidedRequests decided = new DecidedRequests();
 
-  /// By the internal story of each ledger that needs more, the lines of the log that it lacks.
+  /// By the internal story of each ledger that needs more, the lines of the log that it lacks. By
+  /// each volume of the log, its holds and kills among those, which may have to be filed again.
   private final Map<String, List<FeedLine>> toAmend = new TreeMap<>();
 
   private final List<SignOffRecord> held = new ArrayList<>();
+  private final Map<String, SignOffRecord> dropped = new LinkedHashMap<>();
+
+  /// The ids of the requests whose verdicts only the log has.
+  private final Set<String> copied = new HashSet<>();
 
   /// The feed log was copied after this time.
   private Instant copiedAfter = Instant.EPOCH;
@@ -49,7 +58,7 @@ public final class RestoredLedgers {
     if (!stored.startsWith(SignOffs.PREFIX)) {
       FeedLine.allIn(edits).stream()
           .filter(line -> !decided.has(line.id()))
-          .forEach(line -> lackedBy(SignOffs.storedAs(line.story())).add(line));
+          .forEach(line -> seeLacked(line, stored));
       return;
     }
     SignOffs signOffs = SignOffs.in(stored, edits);
@@ -63,6 +72,15 @@ public final class RestoredLedgers {
     }
   }
 
+  private void seeLacked(FeedLine line, String volume) {
+    lackedBy(SignOffs.storedAs(line.story())).add(line);
+    switch (line) {
+      case FeedLine.Verdict it -> copied.add(it.id());
+      case FeedLine.Filed it when !it.signOff().kind().hasWords() -> lackedBy(volume).add(line);
+      case FeedLine.Filed _ -> {}
+    }
+  }
+
   /// The internal stories that still need [#statementsFor]. The backup need not have them.
   public Set<String> stories() {
     return Collections.unmodifiableSet(toAmend.keySet());
@@ -71,15 +89,25 @@ public final class RestoredLedgers {
   /// What to add to one of [#stories], which has `edits` in the backup.
   public List<String> statementsFor(String stored, List<Edit.SignOff> edits) {
     List<FeedLine> lacked = Objects.requireNonNull(toAmend.remove(stored));
+    if (!stored.startsWith(SignOffs.PREFIX)) {
+      return repeatsOf(requestsIn(lacked)).map(SignOffRecord::encode).toList();
+    }
+    requestsIn(lacked).stream()
+        .filter(it -> it.kind().hasWords() && hasNoVerdict(it))
+        .forEach(it -> dropped.put(it.id(), it));
     var statements = new ArrayList<>(edits.stream().map(Edit.SignOff::statement).toList());
-    extend(stored, statements, it -> nextKnownVerdict(it, lacked));
-    held.addAll(extend(stored, statements, it -> nextInDoubt(it, lacked)).heldAfterLoss());
+    held.addAll(extend(stored, statements, it -> nextEntry(it, lacked)).heldAfterLoss());
     return statements.subList(edits.size(), statements.size());
   }
 
   /// The words whose items now wait for an editor.
   public List<SignOffRecord> held() {
     return List.copyOf(held);
+  }
+
+  /// The requests for words that have no verdict in the backup. Customers may have those words.
+  public List<SignOffRecord> dropped() {
+    return List.copyOf(dropped.values());
   }
 
   private List<FeedLine> lackedBy(String stored) {
@@ -100,28 +128,38 @@ public final class RestoredLedgers {
     }
   }
 
-  private static Optional<WireEntry> nextKnownVerdict(SignOffs signOffs, List<FeedLine> lacked) {
-    var copies = new ArrayList<WireEntry>();
-    var refusals = new ArrayList<WireEntry>();
-    for (FeedLine line : lacked) {
-      switch (line) {
-        case FeedLine.Verdict it ->
-            WireRules.unlessDecided(signOffs, it.id(), it.entry()).ifPresent(copies::add);
-        case FeedLine.Filed it ->
-            WireRules.refuseIfOvertaken(signOffs, it.signOff()).ifPresent(refusals::add);
-      }
-    }
-    return copies.stream().findFirst().or(() -> refusals.stream().findFirst());
-  }
-
-  private Optional<WireEntry> nextInDoubt(SignOffs signOffs, List<FeedLine> lacked) {
-    return lacked.stream()
-        .filter(FeedLine.Filed.class::isInstance)
-        .map(line -> ((FeedLine.Filed) line).signOff())
-        .sorted(WireRules.ORDER_OF_REQUESTS)
-        .flatMap(it -> rules.decide(signOffs, it).stream())
+  /// The copies of verdicts come first. Any other request's verdict is lost.
+  private Optional<WireEntry> nextEntry(SignOffs signOffs, List<FeedLine> lacked) {
+    List<SignOffRecord> requests = requestsIn(lacked);
+    Stream<Optional<WireEntry>> copies =
+        lacked.stream()
+            .filter(FeedLine.Verdict.class::isInstance)
+            .map(FeedLine.Verdict.class::cast)
+            .map(it -> WireRules.unlessDecided(signOffs, it.id(), it.entry()));
+    Stream<Optional<WireEntry>> repeats =
+        repeatsOf(requests).map(it -> rules.decideAsNew(signOffs, it));
+    Stream<Optional<WireEntry>> refusals = requests.stream().map(it -> rules.decide(signOffs, it));
+    return Stream.concat(copies, Stream.concat(repeats, refusals))
+        .flatMap(Optional::stream)
         .findFirst()
         .or(() -> WireRules.letOutEarlierRecord(signOffs, copiedAfter))
         .or(() -> rules.keepIn(signOffs));
+  }
+
+  private Stream<SignOffRecord> repeatsOf(List<SignOffRecord> requests) {
+    return requests.stream()
+        .filter(it -> !it.kind().hasWords() && hasNoVerdict(it))
+        .map(it -> rules.repeatOf(it, Rebuilds.NONE));
+  }
+
+  private boolean hasNoVerdict(SignOffRecord request) {
+    return !decided.has(request.id()) && !copied.contains(request.id());
+  }
+
+  private static List<SignOffRecord> requestsIn(List<FeedLine> lines) {
+    return lines.stream()
+        .filter(FeedLine.Filed.class::isInstance)
+        .map(line -> ((FeedLine.Filed) line).signOff())
+        .toList();
   }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.item.WireEntry.Taken;
 
 /// One item's entries: a first release, and all that followed it. They form a chain, unless entries
@@ -59,6 +60,10 @@ final class ItemHistory {
   /// See [WireEntry.Gap].
   boolean hasGap() {
     return hasGap;
+  }
+
+  boolean beganBefore(Rebuilds.Loss loss) {
+    return all().stream().limit(1).anyMatch(it -> it.signOff().cameBefore(loss));
   }
 
   /// Whether customers hear of this hold or kill only because of a gap. The item may well be still

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +113,53 @@ public record SignOffRecord(
     return new SignOffRecord(
         format, newId, newId, story, by, signedAt, kind, id, origin, revision, null, fields, reason,
         null, takenAt, rebuild);
+  }
+
+  /// This hold or kill as a new request, made after the loss that took its verdict.
+  SignOffRecord filedAgain(String newId, int number, long latestRebuild) {
+    return new SignOffRecord(
+        FORMAT,
+        newId,
+        newId,
+        story,
+        by,
+        signedAt,
+        kind,
+        follows,
+        origin,
+        number,
+        null,
+        fields,
+        reason,
+        null,
+        takenAt,
+        latestRebuild);
+  }
+
+  /// See [StandInHold].
+  SignOffRecord asWordlessHold(String newId) {
+    return new SignOffRecord(
+        format,
+        newId,
+        newId,
+        story,
+        by,
+        signedAt,
+        SignOffKind.HOLD,
+        follows,
+        origin,
+        revision,
+        null,
+        new TreeMap<>(),
+        "",
+        null,
+        takenAt,
+        rebuild);
+  }
+
+  /// The same for all sign-offs of its item.
+  public String uri() {
+    return Ninjs.uriOf(story, origin.id());
   }
 
   SignOffRecord withoutReason() {

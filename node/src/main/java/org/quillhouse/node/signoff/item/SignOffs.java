@@ -11,12 +11,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.item.WireEntry.Ended;
 import org.quillhouse.node.signoff.item.WireEntry.Refused;
 import org.quillhouse.node.signoff.item.WireEntry.Taken;
@@ -145,8 +147,34 @@ public final class SignOffs {
     return Optional.ofNullable(byId.get(id)).map(Taken::signOff);
   }
 
+  /// The same, but it also finds a [StandInHold].
+  public Optional<SignOffRecord> findWithStandIns(String id) {
+    return takenOrStandIn(id).map(Taken::signOff);
+  }
+
+  /// This id, and then that of its [StandInHold], if it can have one.
+  public Stream<String> withStandIn(String id) {
+    return canHaveStandIn(id) ? Stream.of(id, StandInHold.idFor(id)) : Stream.of(id);
+  }
+
+  private boolean canHaveStandIn(String id) {
+    Taken words = byId.get(id);
+    return words != null
+        && words.kind().hasWords()
+        && history(words.item()).fateOf(words) == Fate.OUT
+        && amends(id);
+  }
+
   public Optional<Fate> fateOf(String id) {
-    return Optional.ofNullable(byId.get(id)).map(it -> history(it.item()).fateOf(it));
+    return Optional.ofNullable(byId.get(id))
+        .map(it -> history(it.item()).fateOf(it))
+        .or(() -> takenOrStandIn(id).map(Taken::fate));
+  }
+
+  /// Whether this sign-off's item is older than `loss`, so that any customer may have had it.
+  public boolean isItemOlderThan(String id, Rebuilds.Loss loss) {
+    ItemHistory item = history(taken(id).item());
+    return item.hasGap() || (!loss.equals(Rebuilds.Loss.NEVER) && item.beganBefore(loss));
   }
 
   /// Whether the feed lists it. Another node's clock may have let it out a moment early.
@@ -154,18 +182,14 @@ public final class SignOffs {
     return fateOf(id).equals(Optional.of(Fate.OUT)) && !taken(id).isEmbargoedAt(now);
   }
 
-  /// The words of this sign-off's item that customers may have had before it. Empty for a hold or a
-  /// kill, if a loss may have taken some of those.
-  public Optional<List<SignOffRecord>> wordsOutBefore(String id) {
+  /// The known words of this sign-off's item that customers may have had before it.
+  public List<SignOffRecord> wordsOutBefore(String id) {
     Taken taken = taken(id);
     ItemHistory item = history(taken.item());
-    List<SignOffRecord> words =
-        item.all().stream()
-            .filter(it -> it.revision() < taken.revision() && item.mayBeWordsOut(it))
-            .map(Taken::signOff)
-            .toList();
-    return Optional.of(words)
-        .filter(_ -> taken.kind().hasWords() || !(item.hasGap() || words.isEmpty()));
+    return item.all().stream()
+        .filter(it -> it.revision() < taken.revision() && item.mayBeWordsOut(it))
+        .map(Taken::signOff)
+        .toList();
   }
 
   /// The sign-offs of this one's item that are out, up to its revision.
@@ -202,7 +226,7 @@ public final class SignOffs {
   public int revisionIfBefore(String id, String other) {
     Taken taken = taken(id);
     return history(taken.item())
-        .find(other)
+        .find(StandInHold.standsInFor(other).orElse(other))
         .map(Taken::revision)
         .filter(it -> it < taken.revision())
         .orElse(0);
@@ -249,9 +273,13 @@ public final class SignOffs {
         .filter(_ -> id.matches("[0-9a-f]{32}") && uri.equals(Ninjs.uriOf(story, id)));
   }
 
-  /// The state of each item, in the order of their first releases.
-  public List<WireItem> items(Instant now) {
-    return itemsChanged(ids(), now, now);
+  /// The items that give the story its state, in the order of their first releases. One with no
+  /// known words does not: after a loss, any editor can stop an item that may be made up.
+  public List<WireItem> itemsWithWords(Instant now) {
+    return items.values().stream()
+        .filter(item -> item.all().stream().anyMatch(it -> it.kind().hasWords()))
+        .map(item -> item.stateAt(story, now))
+        .toList();
   }
 
   /// The [WireFingerprint] of the last words of the live item that was signed last, among those
@@ -336,6 +364,7 @@ public final class SignOffs {
     String id = signOff.id();
     Taken taken = taken(id);
     ItemHistory item = history(taken.item());
+    List<String> rivals = byId.containsKey(id) ? item.followersOf(signOff.follows()) : List.of();
     return new SignOffSummary(
         id,
         signOff.story(),
@@ -350,7 +379,7 @@ public final class SignOffs {
         signOff.fields(),
         signOff.reason(),
         List.copyOf(item.followersOf(id)),
-        item.followersOf(signOff.follows()).stream().filter(other -> !other.equals(id)).toList(),
+        rivals.stream().filter(other -> !other.equals(id)).toList(),
         signOff.kind().hasWords() && item.fateOf(taken) == Fate.KEPT_IN);
   }
 
@@ -364,6 +393,14 @@ public final class SignOffs {
   }
 
   private Taken taken(String id) {
-    return Objects.requireNonNull(byId.get(id), id);
+    return takenOrStandIn(id).orElseThrow(() -> new NoSuchElementException(id));
+  }
+
+  private Optional<Taken> takenOrStandIn(String id) {
+    return Optional.ofNullable(byId.get(id))
+        .or(() ->
+            StandInHold.standsInFor(id)
+                .filter(this::canHaveStandIn)
+                .map(it -> StandInHold.of(taken(it))));
   }
 }

@@ -31,6 +31,8 @@ import org.quillhouse.sync.DeskFields;
 /// - After a loss, an older item's next revision is above any that can have been lost.
 /// - Words from before a loss stay in, unless they are recorded as out. What refused or stopped
 ///   them may be what was lost.
+/// - A request from before a loss that has no verdict gets 410. A hold or a kill is also repeated
+///   under a new id.
 ///
 /// @param loss the latest that may have taken entries from this ledger
 public record WireRules(Rebuilds.Loss loss, Instant now) {
@@ -38,37 +40,64 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
   /// 2088.
   private static final Instant REVISION_EPOCH = Instant.parse("2020-01-01T00:00:00Z");
 
-  /// In which to decide on requests whose verdicts are lost: words before a stop that crossed them.
-  public static final Comparator<SignOffRecord> ORDER_OF_REQUESTS =
-      Comparator.comparingInt(SignOffRecord::revision).thenComparing(SignOffRecord::kind);
-
   private static final List<String> LABELS =
       List.of("slug", "headline", DeskFields.LANGUAGE, SignOffRecord.PROVIDER);
 
-  /// For a ledger in a backup, all of which is from before the loss. Its requests keep their
-  /// revisions.
+  /// For a ledger in a backup, all of which is from before the loss.
   public static WireRules afterRestore(Instant now) {
-    return new WireRules(new Rebuilds.Loss(Long.MAX_VALUE, Instant.MIN), now);
+    return new WireRules(new Rebuilds.Loss(Long.MAX_VALUE, now), now);
   }
 
-  /// The next entry on the way to a verdict on a request that is in the feed's log.
+  /// The next entry on the way to a verdict on a request that is in the feed's log. If it is a hold
+  /// or a kill that [#hasLostVerdict], its [#repeatOf] must be decided first.
   public Optional<WireEntry> decide(SignOffs signOffs, SignOffRecord filed) {
-    if (signOffs.verdictOn(filed.id()).or(() -> signOffs.verdictOn(filed.key())).isPresent()) {
+    if (!hasLostVerdict(signOffs, filed)) {
+      return decideAsNew(signOffs, filed);
+    }
+    String detail =
+        filed.kind().hasWords()
+            ? "It goes to no more customers, so look at its item, %s.".formatted(filed.uri())
+            : "It has been repeated under a new id.";
+    var problem =
+        new HttpProblem(
+            410, "The answer to this sign-off was lost with two disks, or in a restore. " + detail);
+    return Optional.of(Refused.of(filed.key(), filed.by(), problem));
+  }
+
+  /// The same for a request that no ledger can have decided before the loss.
+  public Optional<WireEntry> decideAsNew(SignOffs signOffs, SignOffRecord filed) {
+    if (!needsVerdict(signOffs, filed)) {
       return Optional.empty();
     }
     ItemHistory item = signOffs.history(filed.origin().id());
-    if (!filed.kind().hasWords()) {
-      return item.isKilled() && !(filed.kind() == SignOffKind.KILL && mustRepeatStop(item))
-          ? Optional.empty()
-          : Optional.of(place(item, filed));
-    } else if (filed.rebuild() < loss.rebuild()) {
-      List<String> replaces = Stream.ofNullable(filed.follows()).toList();
-      return Optional.of(Taken.of(filed, fateAfterLoss(filed), replaces, List.of(), List.of()));
-    }
     return Optional.of(
         objectionTo(filed.kind(), filed.follows(), item)
+            .filter(_ -> filed.kind().hasWords())
             .<WireEntry>map(it -> Refused.of(filed.key(), filed.by(), it))
             .orElseGet(() -> place(item, filed)));
+  }
+
+  /// Whether the loss may have taken this request's verdict, which is then never guessed.
+  public boolean hasLostVerdict(SignOffs signOffs, SignOffRecord filed) {
+    return filed.rebuild() < loss.rebuild() && needsVerdict(signOffs, filed);
+  }
+
+  /// A new request for a hold or a kill that [#hasLostVerdict]. It is the same on every node.
+  ///
+  /// @param rebuild the latest of the cluster in which it is to be filed
+  public SignOffRecord repeatOf(SignOffRecord stop, long rebuild) {
+    return stop.filedAgain(
+        SignOffRecord.hashOf(List.of(stop.id(), loss.at())), revisionAboveLost(), rebuild);
+  }
+
+  private static boolean needsVerdict(SignOffs signOffs, SignOffRecord filed) {
+    if (signOffs.verdictOn(filed.id()).or(() -> signOffs.verdictOn(filed.key())).isPresent()) {
+      return false;
+    }
+    ItemHistory item = signOffs.history(filed.origin().id());
+    return filed.kind().hasWords()
+        || !item.isKilled()
+        || (filed.kind() == SignOffKind.KILL && mustRepeatStop(item));
   }
 
   /// Ends the wait of one of these sign-offs, if its embargo is over.
@@ -101,20 +130,6 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
         .filter(it -> it.cameBeforeLedgers() && !it.isEmbargoedAt(completeAt))
         .findFirst()
         .map(it -> new Ended(it.id(), it.origin().id(), Fate.OUT));
-  }
-
-  /// Refuses words whose verdict a backup lacks, if another sign-off has their place. They cannot
-  /// have been taken too. None of `signOffs` may be a guess at a lost verdict.
-  public static Optional<WireEntry> refuseIfOvertaken(SignOffs signOffs, SignOffRecord filed) {
-    ItemHistory item = signOffs.history(filed.origin().id());
-    if (!filed.kind().hasWords()
-        || filed.cameBeforeLedgers()
-        || item.followersOf(filed.follows()).isEmpty()) {
-      return Optional.empty();
-    }
-    return objectionTo(filed.kind(), filed.follows(), item)
-        .map(it -> Refused.of(filed.key(), filed.by(), it))
-        .flatMap(it -> unlessDecided(signOffs, filed.key(), it));
   }
 
   /// For a verdict that was reached outside these rules: a refusal, or a copy of one that was lost.
@@ -212,19 +227,14 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
   /// An item that was alive before the loss may have had an update that went out at once, and to
   /// other customers.
   private Optional<WireEntry> gapIn(ItemHistory item) {
-    return item.hasGap() || item.isKilled()
+    return item.hasGap() || item.isKilled() || !item.beganBefore(loss)
         ? Optional.empty()
-        : firstIfBeforeLoss(item).map(it -> new WireEntry.Gap(it.item()));
-  }
-
-  private Optional<Taken> firstIfBeforeLoss(ItemHistory item) {
-    return item.all().stream().findFirst().filter(it -> it.signOff().cameBefore(loss));
+        : item.latest().map(it -> new WireEntry.Gap(it.item()));
   }
 
   private int nextRevisionIn(ItemHistory item) {
     return Math.max(
-        firstIfBeforeLoss(item).isPresent() ? revisionAboveLost() : 0,
-        Math.incrementExact(item.lastRevision()));
+        item.beganBefore(loss) ? revisionAboveLost() : 0, Math.incrementExact(item.lastRevision()));
   }
 
   /// Ask only if there has been a loss.

@@ -149,6 +149,7 @@ final class DiskFaults {
     }
     // The third home had heard of every revocation.
     machines.operate("recover", "--keep-tokens");
+    machines.cluster().confirm();
     context.letRun(1);
   }
 
