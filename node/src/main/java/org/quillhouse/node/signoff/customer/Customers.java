@@ -34,13 +34,10 @@ import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.ledger.Ledger;
 import org.quillhouse.sync.node.access.UserAction;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /// The customers' records, and the agency's name as its items give it. For any thread but the
 /// core's.
 public final class Customers {
-  private static final Logger LOG = LoggerFactory.getLogger(Customers.class);
   private static final String LEDGER = "customers";
 
   /// The internal story that has the records.
