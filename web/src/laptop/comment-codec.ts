@@ -1,14 +1,17 @@
 /**
- * Comments as annotations. Each is one of these, with ids as `spellId` writes them:
+ * Comments and suggestions as annotations. Each is one of these, with ids as `spellId` writes them:
  *
  *     {"comment":"start","at":MILLIS,"text":"…","first":ID,"last":ID,"quote":"…"}
  *     {"comment":"reply","at":MILLIS,"text":"…","thread":ID,"seen":N}
- *     {"comment":"resolve","at":MILLIS,"thread":ID,"seen":N}
- *     {"comment":"accept","at":MILLIS,"thread":ID,"seen":0}
+ *     {"comment":"resolve","at":MILLIS,"thread":ID,"wording":ID,"seen":N}
+ *     {"comment":"accept","at":MILLIS,"thread":ID,"wording":ID,"seen":0}
+ *     {"comment":"part","at":MILLIS,"text":"…","first":ID,"last":ID,"quote":"…","from":N,"to":N}
+ *     {"comment":"wording","at":MILLIS,"thread":ID,"parts":[ID,…],"revision":N,"after":[ID,…],"heard":[N,N],"saw":[ID,…]}
  *     {"comment":"copy","at":MILLIS,"first":ID,"runs":[[OFFSET,ID,COUNT],…]}
  *
- * A start that also has `"from":N,"to":N` is a suggestion: its text is to replace those UTF-16 units of
- * its quote. It may have the other members of `Replaced` too. A node writes the accept, in the edit that makes that change.
+ * A part's text is to replace those UTF-16 units of its quote. It may have the other members of `Replaced` too.
+ * A wording with no thread starts a suggestion. Until release 0.3 a start with a part's members did, and
+ * was its own only part. A node writes the accept, in the edit that makes the change.
  *
  * None names its writer. That is the annotation's author, which the node has checked (R9).
  */
@@ -35,6 +38,12 @@ export const MAX_SEEN_AUTHORS = 16;
 /** Of a suggestion's words and styles. The rest of an annotation is for its ids and the words around it. */
 const MAX_SUGGESTION_BYTES = 10_000;
 
+/** Of the parts that a wording names, which leaves room for its other ids. */
+const MAX_PART_ID_BYTES = 12_000;
+const MAX_PARTS = 100;
+
+/** Of the runs in a part, beside its words. */
+export const MAX_PART_RUN_BYTES = 4_000;
 /** Of the runs in one note, which leaves room for its own id. */
 const MAX_RUN_BYTES = 15_000;
 
@@ -61,8 +70,31 @@ export interface Replaced extends SuggestedStyles {
   /** The characters on either side of that part, unless it is at that end of the story. */
   readonly left?: Id | undefined;
   readonly right?: Id | undefined;
-  /** The latest steps that its writer had at its first key. */
+  /** As in a wording. Only release 0.3 wrote it here. */
   readonly saw?: readonly Id[] | undefined;
+  /** The new characters that were moved here, which the node notes when it makes them. */
+  readonly runs?: readonly CopiedRun[] | undefined;
+}
+
+/** How a suggestion reads at one time. Nobody accepts or rejects anything else. */
+export interface WordingEvent {
+  /** Undefined in its first. */
+  readonly thread: Id | undefined;
+  /** None if its writer has withdrawn it. */
+  readonly parts: readonly Id[];
+  /** One more than that of any wording which its writer had. */
+  readonly revision: number;
+  /** The wordings that it replaces. */
+  readonly after: readonly Id[];
+  /** How many acceptances, and how many rejections, its writer had been told of. */
+  readonly heard: readonly [number, number];
+  /** The latest steps that its writer had at the suggestion's first key. */
+  readonly saw: readonly Id[];
+}
+
+/** How many parts one of this user's suggestions may have. Only a very long name lowers it. */
+export function maxPartsFor(user: string): number {
+  return Math.min(MAX_PARTS, Math.floor(MAX_PART_ID_BYTES / (bytesOf(user) + 30)));
 }
 
 /** @param words a suggestion's old and new ones */
@@ -123,7 +155,18 @@ export type CommentEvent = { readonly atMillis: number } & (
       readonly replaces?: Replaced | undefined;
     }
   | ({ readonly kind: "reply"; readonly text: string } & InThread)
-  | ({ readonly kind: "resolve" | "accept" } & InThread)
+  | ({
+      readonly kind: "resolve" | "accept";
+      /** Undefined for a comment, and may be for a suggestion's first. */
+      readonly wording?: Id | undefined;
+    } & InThread)
+  | {
+      readonly kind: "part";
+      readonly text: string;
+      readonly passage: Passage;
+      readonly replaces: Replaced;
+    }
+  | ({ readonly kind: "wording" } & WordingEvent)
   | { readonly kind: "copy"; readonly first: Id; readonly runs: readonly CopiedRun[] }
 );
 
@@ -132,27 +175,44 @@ export function encodeComment(event: CommentEvent, follow = (id: Id) => id): str
   const spell = (id: Id) => spellId(follow(id));
   const text = "text" in event ? event.text : undefined;
   const head = { comment: event.kind, at: event.atMillis, text };
-  if (event.kind === "copy")
-    return JSON.stringify({
-      ...head,
-      first: spell(event.first),
-      runs: spelledRuns(event.runs, spell),
-    });
-  if (event.kind !== "start")
-    return JSON.stringify({ ...head, thread: spell(event.thread), seen: event.seen });
-  if (!event.passage) return JSON.stringify(head);
-  const { first, last, quote } = event.passage;
-  const { left, right, saw } = event.replaces ?? {};
-  return JSON.stringify({
-    ...head,
-    first: spell(first),
-    last: spell(last),
-    quote,
-    ...event.replaces,
-    left: left && spell(left),
-    right: right && spell(right),
-    saw: saw?.map(spell),
-  });
+  return JSON.stringify({ ...head, ...membersOf(event, spell) });
+}
+
+function membersOf(event: CommentEvent, spell: (id: Id) => string): object {
+  switch (event.kind) {
+    case "copy":
+      return { first: spell(event.first), runs: spelledRuns(event.runs, spell) };
+    case "reply":
+      return { thread: spell(event.thread), seen: event.seen };
+    case "resolve":
+    case "accept": {
+      const { thread, wording, seen } = event;
+      return { thread: spell(thread), wording: wording && spell(wording), seen };
+    }
+    case "wording": {
+      const { thread, revision, heard } = event;
+      const [parts, after, saw] = [event.parts, event.after, event.saw].map((ids) =>
+        ids.map(spell),
+      );
+      return { thread: thread && spell(thread), parts, revision, after, heard, saw };
+    }
+    case "start":
+    case "part": {
+      if (!event.passage) return {};
+      const { first, last, quote } = event.passage;
+      const { left, right, saw, runs } = event.replaces ?? {};
+      return {
+        first: spell(first),
+        last: spell(last),
+        quote,
+        ...event.replaces,
+        left: left && spell(left),
+        right: right && spell(right),
+        saw: saw?.map(spell),
+        runs: runs && spelledRuns(runs, spell),
+      };
+    }
+  }
 }
 
 /**
@@ -167,19 +227,21 @@ export function decodeComment(body: string, only?: CommentEvent["kind"]): Commen
     const { comment: kind, at, text, first, last, quote, from, to, thread, seen } = json;
     const atMillis = countIn(at);
     if (kind === "copy") return { kind, atMillis, first: parseId(first), runs: runsIn(json.runs) };
-    if (kind === "start" && from !== undefined) {
+    if (kind === "wording") return { kind, atMillis, ...wordingIn(json) };
+    if (kind === "part" || (kind === "start" && from !== undefined)) {
       const passage = {
         first: parseId(first),
         last: parseId(last),
         quote: textIn(quote, MAX_SUGGESTION_LENGTH),
       };
       if (countIn(from) > countIn(to) || to > quote.length) return undefined;
+      const runs = json.runs === undefined ? undefined : runsIn(json.runs);
       return {
         kind,
         atMillis,
         text: textIn(text, MAX_SUGGESTION_LENGTH),
         passage,
-        replaces: { from, to, ...idsIn(json), ...stylesIn(json, text) },
+        replaces: { from, to, ...idsIn(json), ...stylesIn(json, text), runs },
       };
     }
     if (kind === "start") {
@@ -191,16 +253,37 @@ export function decodeComment(body: string, only?: CommentEvent["kind"]): Commen
     }
     const inThread = { atMillis, thread: parseId(thread), seen: countIn(seen) };
     if (kind === "reply") return { kind, ...inThread, text: textIn(text, MAX_COMMENT_LENGTH) };
-    return kind === "resolve" || kind === "accept" ? { kind, ...inThread } : undefined;
+    if (kind !== "resolve" && kind !== "accept") return undefined;
+    return { kind, ...inThread, wording: idIn(json.wording) };
   } catch {
     return undefined;
   }
 }
 
+function wordingIn(json: Record<keyof WordingEvent, unknown>): WordingEvent {
+  const listIn = (ids: unknown, most: number) => {
+    if (!Array.isArray(ids) || ids.length > most) throw new RangeError("not a list of ids");
+    return ids.map((each) => parseId(each));
+  };
+  const [acceptances, rejections] = json.heard as unknown[];
+  return {
+    thread: idIn(json.thread),
+    parts: listIn(json.parts, MAX_PARTS),
+    revision: countIn(json.revision),
+    after: listIn(json.after, MAX_PARTS),
+    heard: [countIn(acceptances), countIn(rejections)],
+    saw: listIn(json.saw, MAX_SEEN_AUTHORS),
+  };
+}
+
+function idIn(spelled: unknown): Id | undefined {
+  return spelled === undefined ? undefined : parseId(spelled);
+}
+
 function idsIn({ left, right, saw }: { left?: string; right?: string; saw?: string[] }) {
   return {
-    left: left === undefined ? left : parseId(left),
-    right: right === undefined ? right : parseId(right),
+    left: idIn(left),
+    right: idIn(right),
     saw: saw?.slice(0, MAX_SEEN_AUTHORS).map((each) => parseId(each)),
   };
 }

@@ -50,12 +50,15 @@ export {
   fitsAnnotation,
   inAnnotations,
   MAX_COMMENT_LENGTH,
+  MAX_PART_RUN_BYTES,
   MAX_QUOTE_LENGTH,
   MAX_SEEN_AUTHORS,
   MAX_SUGGESTION_LENGTH,
+  maxPartsFor,
   type Passage,
   type Replaced,
   type SuggestedStyles,
+  type WordingEvent,
 } from "./comment-codec";
 export { type Network, webSockets } from "./connection/network";
 export { GIVEN_UP, HALF_TYPED, isShortened } from "./embargo";

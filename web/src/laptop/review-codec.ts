@@ -2,6 +2,7 @@
  * What the review keeps in a story's annotations, each of which is JSON:
  *
  *     {"check": RANGES, "at": MILLIS}                   I have read what these steps did.
+ *     {"kept": RANGES}                                  I have given their card another wording.
  *     {"unseen": RANGES, "steps": N, "reason": REASON}  My next N steps are made unaware of these.
  *     {"alert": KIND, "at": MILLIS, "of": STORY}        Something happened to the whole story.
  *
@@ -28,11 +29,16 @@ export interface Claim {
 
 export type ReviewEvent =
   | { readonly kind: "check"; readonly ranges: readonly IdRange[]; readonly timeMillis: number }
+  | { readonly kind: "kept"; readonly ranges: readonly IdRange[] }
   | ({ readonly kind: "claim" } & Claim)
   | { readonly kind: "returned" | "successor"; readonly timeMillis: number; readonly of: string };
 
 export function encodeCheck(ranges: readonly IdRange[], timeMillis: number): string {
   return JSON.stringify({ check: spelled(ranges), at: timeMillis });
+}
+
+export function encodeKept(ranges: readonly IdRange[]): string {
+  return JSON.stringify({ kept: spelled(ranges) });
 }
 
 export function encodeClaim({ steps, reason, ranges, hasMore, isAnywhere }: Claim): string {
@@ -59,11 +65,12 @@ export function oneForEachAuthor(ranges: readonly IdRange[]): IdRange[] {
 /** Undefined for any other annotation. Anybody may have written anything in `body`. */
 export function decodeReviewEvent(body: string): ReviewEvent | undefined {
   try {
-    const { check, unseen, alert, at, of, steps, reason, more, anywhere } = JSON.parse(body);
+    const { check, kept, unseen, alert, at, of, steps, reason, more, anywhere } = JSON.parse(body);
     const timeMillis = typeof at === "number" ? at : 0;
     if (alert === "returned" || alert === "successor")
       return { kind: alert, timeMillis, of: typeof of === "string" ? of : "" };
     if (check) return { kind: "check", ranges: parsed(check), timeMillis };
+    if (kept) return { kind: "kept", ranges: parsed(kept) };
     if (!isCount(steps) || (reason !== "too-soon" && reason !== "undo")) return undefined;
     const ranges = parsed(unseen);
     return {

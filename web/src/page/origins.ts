@@ -41,6 +41,41 @@ export function originsBetween(origins: readonly Origin[], from: number, to: num
   });
 }
 
+/** The reverse of `copiedRuns`, for one text. Anybody may have written anything in the runs. */
+export function originsOf(text: string, runs: readonly CopiedRun[]): Origin[] {
+  const letters = [...text];
+  const origins: Origin[] = [];
+  let done = 0;
+  const add = (first: Id | undefined, end: number) => {
+    origins.push({ first, text: letters.slice(done, end).join("") });
+    done = end;
+  };
+  for (const { offset, of, count } of runs) {
+    if (offset < done) continue;
+    add(undefined, offset);
+    add(of, offset + count);
+  }
+  add(undefined, letters.length);
+  return origins.filter((each) => each.text !== "");
+}
+
+/** For each of the texts that one edit inserts, its part of the characters that they copy together. */
+export function originsOfEach(
+  old: readonly Origin[],
+  made: readonly { text: string }[],
+): Origin[][] {
+  const text = made.map((each) => each.text).join("");
+  const all = originsOf(
+    text,
+    copiedRuns(old, [{ offset: 0, text }], () => false),
+  );
+  let end = 0;
+  return made.map(({ text: { length } }) => {
+    end += length;
+    return originsBetween(all, end - length, end);
+  });
+}
+
 /** Tells which of these characters the text still has. */
 export function standingAmong(
   story: Pick<Story, "stretches" | "caretAt" | "replica">,

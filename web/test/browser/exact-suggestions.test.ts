@@ -195,7 +195,7 @@ test("a card names an accepted suggestion's writer, and its Keep is refused whil
   expect(await rows.allTextContents()).toContainEqual(expect.stringMatching(/dev.*typed “14”/));
 });
 
-test("Replace all makes a suggestion for each match", async () => {
+test("Replace all suggests a change to each match", async () => {
   const { dev } = await desk();
   await dev.find("police", "judges");
   await dev.button("Replace all").click();

@@ -1,5 +1,4 @@
 import { expect, test } from "vitest";
-import { knownBug } from "../known-bug";
 import { savedText } from "./support/fixtures";
 import { acceptAll, desk, offers, savedHtml, threads } from "./support/suggesting";
 import { replace } from "./support/two-writers";
@@ -20,7 +19,7 @@ test("undoing the keys since a colleague's reply leaves the suggestion that she 
   await dev.press("Control+y");
   await offers(ana, "135");
 
-  await ana.page.getByText("ana: “Police say 135”").waitFor();
+  await threads(ana).getByText("Police say 135").waitFor();
 });
 
 test("a raised figure that is retyped with one more digit is all raised", async () => {
@@ -64,7 +63,7 @@ for (const [key, word, wanted] of [
   ["Home", "tw", "XOne two"],
   ["End", "On", "One twoX"],
 ] as const) {
-  knownBug(`${key} passes a struck-out line break`, /the accepted text/, async () => {
+  test(`${key} passes a struck-out line break`, async () => {
     const { dev } = await desk((tab) => tab.paste("One \ntwo"));
     await dev.caretAfter("One ");
     await dev.press("Delete");
@@ -78,7 +77,7 @@ for (const [key, word, wanted] of [
 }
 
 for (const key of ["Shift+Home", "Shift+ArrowUp"]) {
-  knownBug(`${key} takes one row of a suggestion that wraps`, /the accepted text/, async () => {
+  test(`${key} takes one row of a suggestion that wraps`, async () => {
     const { dev } = await desk((tab) => tab.paste("Lead."));
     await dev.paste(` First${" and more".repeat(40)}`);
 
@@ -88,3 +87,13 @@ for (const key of ["Shift+Home", "Shift+ArrowUp"]) {
     expect(await savedText(), "the accepted text").toMatch(/^Lead\. First and more.*X$/);
   });
 }
+
+test("Home, End and Down stay with the rows of a suggestion that wraps", async () => {
+  const { dev } = await desk((tab) => tab.paste("Lead."));
+  await dev.paste(` First${" and more".repeat(40)}`);
+
+  for (const key of "ArrowUp Home A End B ArrowDown Home C".split(" ")) await dev.press(key);
+
+  await acceptAll(dev);
+  expect(await savedText()).toMatch(/^Lead\. First .{150,} A.{30,90}B ?C.*e$/);
+});

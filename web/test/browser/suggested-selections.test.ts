@@ -52,7 +52,7 @@ async function selectedAcrossTwo(way: string) {
   return { ana, dev };
 }
 
-test("a suggestion that has a reply is still its writer's to edit, and the reply stays open", async () => {
+test("a suggestion that has a reply is still its writer's to edit, and keeps the reply", async () => {
   const { ana, dev } = await desk((tab) => tab.paste("Toll is 12 now."));
   await replace(dev, "12", "130");
   await offers(ana, "130");
@@ -64,9 +64,9 @@ test("a suggestion that has a reply is still its writer's to edit, and the reply
   await pressAll(dev, "Backspace 5");
 
   await offers(ana, "135");
+  await threads(ana).getByText("Police say 135").waitFor();
   await acceptFirst(ana);
   expect(await savedText()).toBe("Toll is 135 now.");
-  await ana.page.getByText("ana: “Police say 135”").waitFor();
 });
 
 test.each([
@@ -243,7 +243,7 @@ test("a reply that crosses a key brings no earlier wording back under the caret"
 
   await dev.shows("Toll is 125 now.");
   await offers(ana, "5");
+  await threads(ana).getByText("Police say 125").waitFor();
   await acceptFirst(ana);
   expect(await savedText()).toBe("Toll is 125 now.");
-  await ana.page.getByText("ana: “Police say 125”").waitFor();
 });

@@ -1,7 +1,7 @@
 import { expect, test, vi } from "vitest";
 import { Author, type Story } from "../../src/laptop";
 import { askCluster } from "../../src/page/api";
-import type { Thread } from "../../src/page/comments/threads";
+import type { Wording } from "../../src/page/comments/wordings";
 import { accept } from "../../src/page/suggestions/accept";
 
 vi.mock("../../src/page/api", () => ({ askCluster: vi.fn(async () => Response.json({})) }));
@@ -14,9 +14,9 @@ test("Accept is sent though it was pressed while the laptop moved to another nod
     versionBytes: () => new Uint8Array(),
     onStatus: (listener: () => void) => listeners.push(listener) && (() => {}),
   };
-  const thread = { id: { author: Author.of("ben", "0".repeat(16)), number: 0 } };
+  const wording = { id: { author: Author.of("ben", "0".repeat(16)), number: 0 } };
 
-  const failure = accept(story as unknown as Story, thread as Thread);
+  const failure = accept(story as unknown as Story, wording as Wording);
   story.live = true;
   for (const listener of listeners) listener();
 

@@ -299,6 +299,35 @@ describe("a check", () => {
     expect(ana.receive(cleo).summary().map(statusIn)).toEqual(["unchecked"]);
   });
 
+  test.each([
+    [true, true],
+    [true, false],
+    [false, true],
+  ])(
+    "that crosses a Keep leaves the card open until it is read again (editors: %s, %s)",
+    (checks, keeps) => {
+      const [ana, ben, cleo] = clash();
+      ana.check(checks);
+      ben.keep("ana", keeps);
+
+      expect(ana.receive(ben).summary().map(statusIn)).toEqual(["unchecked"]);
+      expect(ben.receive(ana).summary().map(statusIn)).toEqual(["unchecked"]);
+      expect(ana.receive(cleo.receive(ben).check(true)).summary().map(statusIn)).toEqual([
+        "cleared",
+      ]);
+    },
+  );
+
+  test("does not count for a wording that is kept after it", () => {
+    const [ana, ben] = clash();
+
+    ben.receive(ana.check(false)).keep("ana", true);
+
+    const [card] = ana.receive(ben).cards("cleared");
+    const checkers = ana.annotations.checkersOf(card?.steps ?? []).map(({ user }) => user);
+    expect(new Set(checkers)).toEqual(new Set(["ben"]));
+  });
+
   test("by release 0.1, which listed all that was typed and deleted in the sentence, still counts", () => {
     const [ana, ben] = clash();
     const steps = (user: string, ...ends: number[]) => [user, "0000000000000001", ...ends];

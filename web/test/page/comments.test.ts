@@ -8,7 +8,8 @@ import {
   MAX_COMMENT_LENGTH,
   MAX_QUOTE_LENGTH,
 } from "../../src/laptop";
-import { type Thread, Threads } from "../../src/page/comments/threads";
+import type { Thread } from "../../src/page/comments/thread";
+import { Threads } from "../../src/page/comments/threads";
 import { Replica } from "../../src/text";
 
 const USERS = ["ana", "ben", "cleo"];
@@ -142,7 +143,11 @@ test.each([
   const { replica, author, threads } = ana;
   replica.insert(author, 0, "Of 12 men, 12 died", 0);
   const passage = { first: { author, number: 10 }, last: { author, number: 13 }, quote: " 12 " };
-  const thread = threads.start("11", passage, { from: 1, to: 3 });
+  const thread = threads.reword(
+    undefined,
+    [threads.addPart("11", passage, { from: 1, to: 3 })],
+    [],
+  ).id;
   const program = Author.of("ben", "1".repeat(16));
   if (deleted) replica.delete(program, at, at + deleted, 0);
   if (typed) replica.insert(program, at, typed, 0);
@@ -151,7 +156,11 @@ test.each([
   // As in a catch-up, where it may come before the suggestion.
   ana.annotations.unshift(replica.annotate(program, false, claim));
 
-  expect(ana.all().map(({ resolved }) => resolved?.user)).toEqual([isTrue ? "ben" : undefined]);
+  const reader = new Threads(ana);
+  reader.read(Infinity);
+  expect(reader.startedBy("ana").map(({ resolved }) => resolved?.user)).toEqual([
+    isTrue ? "ben" : undefined,
+  ]);
 });
 
 test.each([
@@ -164,7 +173,11 @@ test.each([
   replica.insert(author, 0, " 12 ", 0);
   const id = (number: number) => ({ author, number });
   const passage = { first: id(0), last: id(3), quote: " 12 " };
-  const thread = threads.start("0", passage, { from: 2, to: 2, left: id(1), right: id(2) });
+  const thread = threads.reword(
+    undefined,
+    [threads.addPart("0", passage, { from: 2, to: 2, left: id(1), right: id(2) })],
+    [],
+  ).id;
   const program = Author.of("ben", "1".repeat(16));
   replica.insert(program, at, "0", 0);
 

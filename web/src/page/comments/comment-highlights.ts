@@ -3,8 +3,6 @@ import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
 import type { Range } from "../anchored-range";
 import { redraw } from "../editor/unreported-selection";
 import { highlights } from "../review/highlights";
-import { drawn } from "../suggestions/drawn-change";
-import type { SuggestedChange } from "../suggestions/suggested-change";
 
 const COMMENTED = Decoration.mark({ class: "commented" });
 const CURRENT = Decoration.mark({ class: "current-comment" });
@@ -19,18 +17,12 @@ export const commentHighlights = StateField.define<DecorationSet>({
   provide: (field) => EditorView.decorations.from(field),
 });
 
-export function highlightComments(
-  view: EditorView,
-  all: Range[],
-  current: Range | undefined,
-  suggested: SuggestedChange[],
-) {
+export function highlightComments(view: EditorView, all: Range[], current: Range | undefined) {
   const isSome = ({ from, to }: Range) => from < to;
   const wanted = Decoration.set(
     [
       ...highlights(view, all.filter(isSome), COMMENTED),
       ...highlights(view, current && isSome(current) ? [current] : [], CURRENT),
-      ...suggested.flatMap((change) => drawn(change)),
     ],
     true,
   );
@@ -42,6 +34,6 @@ export function highlightComments(
 function spelled(set: DecorationSet): string {
   const parts: string[] = [];
   for (const each = set.iter(); each.value; each.next())
-    parts.push(`${each.from} ${each.to} ${each.value.spec.class ?? each.value.spec.text}`);
+    parts.push(`${each.from} ${each.to} ${each.value.spec.class}`);
   return parts.join();
 }

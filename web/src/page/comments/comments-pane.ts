@@ -1,7 +1,7 @@
 import type { Extension, SelectionRange, Text } from "@codemirror/state";
 import { EditorView, ViewPlugin } from "@codemirror/view";
 import { type Id, type Passage, type Story, spellId } from "../../laptop";
-import type { Range } from "../anchored-range";
+import { locate, type Range } from "../anchored-range";
 import { button, element, say } from "../element";
 import { figure, quoted } from "../format";
 import { icon } from "../icons";
@@ -10,22 +10,25 @@ import type { Notices } from "../notices";
 import type { Member } from "../story/member";
 import type { Pane, SidePanel } from "../story/side-panel";
 import { accept } from "../suggestions/accept";
-import { acceptedEarly, restAfterAcceptance } from "../suggestions/after-acceptance";
 import { OwnSuggestions } from "../suggestions/own-suggestions";
-import { changeOf, type SuggestedChange, withSpans } from "../suggestions/suggested-change";
+import { showSuggestions } from "../suggestions/shown-suggestions";
+import { changesOf, withSpans } from "../suggestions/suggested-change";
 import { throttle } from "../throttle";
 import { commentHighlights, highlightComments } from "./comment-highlights";
 import { Composer } from "./composer";
 import { copyNotes } from "./copy-notes";
 import { findPassage, passageAt, quoteOf } from "./passages";
 import { announceReplies, offerThread } from "./reply-notice";
-import { ThreadCard } from "./thread-card";
+import type { Thread } from "./thread";
+import { type Fit, ThreadCard } from "./thread-card";
 import { quotedIn } from "./thread-quote";
-import { type Thread, Threads } from "./threads";
+import { Threads } from "./threads";
+import type { Part } from "./wordings";
 
 /** The pane lists this many threads at a time, and the text highlights at most so many. */
 const PAGE = 50;
 const MAX_HIGHLIGHTED = 300;
+const MAX_PARTS_DRAWN = 1_000;
 const REFRESH_MILLIS = 250;
 /** Annotations are read for 4 ms and then not for 8 ms, so that they barely delay a key. */
 const WORK_MILLIS = 4;
@@ -54,6 +57,7 @@ export class CommentsPane implements Pane {
   readonly #user: string;
   readonly #readOnly: boolean;
   readonly #threads: Threads;
+  readonly #own: OwnSuggestions;
   readonly #composer = new Composer("Add a comment", "Comment", (text) => this.#start(text));
   readonly #subject = element("p", { class: "remark subject", id: "comment-subject" });
   readonly #tabs = {
@@ -71,7 +75,7 @@ export class CommentsPane implements Pane {
   #which: "open" | "resolved" = "open";
   #limit = PAGE;
   #current: Thread | undefined;
-  /** The keys of the suggestions that the selection ends in, which the editor draws itself. */
+  /** The keys of the suggested parts that the selection ends in, which the editor draws itself. */
   #unfinished: string[] = [];
   /** What a new comment would be about. */
   #passage: Passage | undefined;
@@ -85,6 +89,7 @@ export class CommentsPane implements Pane {
     this.#user = member.user;
     this.#readOnly = !member.mayWrite;
     this.#threads = new Threads(story);
+    this.#own = new OwnSuggestions(story, member.user, this.#threads);
     const { box } = this.#composer;
     box.setAttribute("aria-describedby", this.#subject.id);
     box.addEventListener("focus", () => {
@@ -173,23 +178,29 @@ export class CommentsPane implements Pane {
       say(this.#tabs.resolved, `Resolved (${figure(resolved.length)})`);
       this.#showCards(view, this.#lists[this.#which]);
     }
-    const current = isShown ? (this.#current?.passage ?? this.#passageBeingWritten) : undefined;
-    const drawn = open
-      .slice(0, MAX_HIGHLIGHTED)
-      .filter(({ comment }) => !this.#unfinished.includes(comment.key));
+    const about = this.#current
+      ? this.#placeOf(this.#current)
+      : this.#find(this.#passageBeingWritten);
+    const drawn = open.slice(0, MAX_HIGHLIGHTED);
     const ranges = drawn.flatMap(
-      ({ passage, replaces }) => (!replaces && this.#find(passage)) || [],
+      ({ passage, isSuggestion }) => (!isSuggestion && this.#find(passage)) || [],
     );
-    const suggested = drawn
-      .flatMap((thread) => changeOf(this.#story, thread) ?? [])
-      .map((change) => withSpans(this.#story, view.state.doc, change));
-    highlightComments(view, ranges, this.#find(current), suggested);
+    highlightComments(view, ranges, isShown ? about : undefined);
+    let room = MAX_PARTS_DRAWN;
+    const suggested = drawn.flatMap(({ parts, comment: { user } }) => {
+      room -= parts.length;
+      const changes = (room >= 0 && changesOf(this.#story, parts)) || [];
+      return changes
+        .filter((_, at) => !this.#unfinished.includes(spellId((parts[at] as Part).id)))
+        .map((change) => ({ ...withSpans(this.#story, view.state.doc, change), user }));
+    });
+    showSuggestions(view, suggested);
   }
 
   onSuggested(unfinished: readonly Id[]): void {
     this.#unfinished = unfinished.map(spellId);
-    // With any left unread, the draft's earlier form would be drawn beside it.
-    if (this.#threads.read(Infinity)) this.#lists = undefined;
+    // With any left unread, the draft's earlier wording would be drawn beside it.
+    this.#threads.read(Infinity);
     this.#onWritten();
   }
 
@@ -205,8 +216,10 @@ export class CommentsPane implements Pane {
     const thread = this.#current;
     if (!thread || this.element.isConnected) return;
     const { user, text } = thread.comment;
-    const title = `${thread.replaces ? "A suggestion" : "A comment"} by ${user}.`;
-    offerThread(this.#notices, title, text, () => this.#showThread(thread));
+    const title = `${thread.isSuggestion ? "A suggestion" : "A comment"} by ${user}.`;
+    offerThread(this.#notices, title, thread.parts[0]?.text ?? text, () =>
+      this.#showThread(thread),
+    );
   }
 
   #showThread(thread: Thread): void {
@@ -226,6 +239,18 @@ export class CommentsPane implements Pane {
     return passage && this.#view && findPassage(this.#story, this.#view.state.doc, passage);
   }
 
+  /** A suggestion is at its own characters, and never at their copies. */
+  #placesOf({ isSuggestion, passage, quoted }: Thread): Range[] {
+    if (!isSuggestion) return [this.#find(passage) ?? []].flat();
+    return (quoted?.parts ?? []).flatMap((part) => locate(this.#story, part.passage) ?? []);
+  }
+
+  /** The one at the caret, or else the first. */
+  #placeOf(thread: Thread): Range | undefined {
+    const [places, head = 0] = [this.#placesOf(thread), this.#view?.state.selection.main.head];
+    return places.find(({ from, to }) => from <= head && head <= to) ?? places[0];
+  }
+
   #read(): void {
     if (this.#threads.read(performance.now() + WORK_MILLIS)) this.#lists = undefined;
     if (!this.#threads.isRead) this.#readSoon();
@@ -235,6 +260,7 @@ export class CommentsPane implements Pane {
   /** Shows at once what the user has just written. */
   #onWritten(): void {
     this.#read();
+    this.#lists = undefined;
     this.refresh();
   }
 
@@ -259,26 +285,26 @@ export class CommentsPane implements Pane {
     const focused = document.activeElement;
     for (const [thread, card] of this.#cards) {
       // A colleague's resolve must not take away a reply that is being written.
-      if (card.hasDraft) shown.add(thread);
+      if (card.isBeingAnswered) shown.add(thread);
       if (shown.has(thread)) continue;
       if (card.element.contains(focused)) this.#panel.element.focus();
       card.element.remove();
       this.#cards.delete(thread);
     }
-    const placed = [...shown].map((thread) => ({ thread, range: this.#find(thread.passage) }));
+    const placed = [...shown].map((thread) => ({ thread, range: this.#placesOf(thread)[0] }));
     placed.sort(
       (a, b) =>
         (a.range?.from ?? -1) - (b.range?.from ?? -1) ||
         a.thread.comment.atMillis - b.thread.comment.atMillis,
     );
     placed.forEach(({ thread, range }, index) => {
-      const card = this.#cardOf(thread, state.doc);
+      const card = this.#cardOf(thread);
       const there = this.#cardList.children[index] ?? null;
       if (there !== card.element) this.#cardList.insertBefore(card.element, there);
       card.refresh(
         range && quoteOf(state.doc, range),
         thread === this.#current,
-        changeOf(this.#story, thread) ? "whole" : this.#restOf(thread) ? "rest" : "nothing",
+        this.#fitOf(thread, state.doc),
       );
     });
     for (const card of this.#cards.values()) card.onPlaced();
@@ -290,34 +316,34 @@ export class CommentsPane implements Pane {
     this.#more.hidden = listed.length <= this.#limit;
   }
 
-  #restOf(thread: Thread): SuggestedChange | undefined {
-    if (!thread.replaces || thread.resolved || !this.#view) return undefined;
-    const earlier = acceptedEarly(this.#threads.startedBy(thread.comment.user));
-    const rest = restAfterAcceptance(this.#story, this.#view.state.doc, thread, earlier);
-    return rest && (rest.from < rest.to || rest.text !== "") ? rest : undefined;
+  #fitOf(thread: Thread, doc: Text): Fit {
+    if (changesOf(this.#story, thread.parts)) return "whole";
+    return !thread.resolved && thread.parts.length > 0 && this.#own.restsOf(thread, doc)
+      ? "rest"
+      : "nothing";
   }
 
-  #cardOf(thread: Thread, doc: Text): ThreadCard {
+  #cardOf(thread: Thread): ThreadCard {
     const known = this.#cards.get(thread);
     if (known) return known;
-    const card = new ThreadCard(thread, quotedIn(this.#story, doc, thread), {
+    const doc = () => (this.#view as EditorView).state.doc;
+    const card = new ThreadCard(thread, {
       readOnly: this.#readOnly,
+      quote: () => quotedIn(this.#story, doc(), thread),
       onVisit: () => this.#showInText(thread),
       onReply: (seen, text) => {
         this.#threads.reply(thread, seen, text);
         this.#which = "open";
         this.#onWritten();
       },
-      onAccept: () => accept(this.#story, thread),
+      onAccept: (wording) => accept(this.#story, wording),
       onSuggestRest: (seen) => {
-        const [rest, doc] = [this.#restOf(thread), this.#view?.state.doc];
-        if (rest && doc)
-          new OwnSuggestions(this.#story, this.#user).takeOver(thread, seen, rest, doc);
+        this.#own.takeOver(thread, seen, doc());
         this.#current = undefined;
         this.#onWritten();
       },
-      onResolve: (seen) => {
-        this.#threads.resolve(thread, seen);
+      onResolve: (seen, wording) => {
+        this.#own.reject(thread, seen, wording);
         this.#current = undefined;
         this.#onWritten();
       },
@@ -355,7 +381,9 @@ export class CommentsPane implements Pane {
   }
 
   #showInText(thread: Thread): void {
-    const range = this.#find(thread.passage);
+    // Each visit goes on to a suggestion's next part.
+    const [places, head = 0] = [this.#placesOf(thread), this.#view?.state.selection.main.head];
+    const range = places[(places.findIndex(({ to }) => to === head) + 1) % places.length];
     if (!range) return;
     this.#view?.dispatch({
       selection: { anchor: range.to },
@@ -373,16 +401,15 @@ export class CommentsPane implements Pane {
   /** Makes the thread at the caret the current one, and returns its card. */
   #followCaret(
     caret: Caret | undefined = this.#view?.state.selection.main,
-  ): HTMLElement | undefined {
-    const isAtCaret = ({ passage }: Thread) => {
-      const range = this.#find(passage);
-      return caret?.empty && range && range.from <= caret.head && caret.head <= range.to;
-    };
+  ): ThreadCard | undefined {
+    const isAtCaret = (thread: Thread) =>
+      caret?.empty &&
+      this.#placesOf(thread).some(({ from, to }) => from <= caret.head && caret.head <= to);
     const was = this.#current;
     this.#current = this.#lists?.open.slice(0, MAX_HIGHLIGHTED).find(isAtCaret);
     this.refresh();
-    const card = this.#current && this.#cards.get(this.#current)?.element;
-    if (this.#current !== was) card?.scrollIntoView({ block: "nearest" });
+    const card = this.#current && this.#cards.get(this.#current);
+    if (this.#current !== was) card?.element.scrollIntoView({ block: "nearest" });
     return card;
   }
 
@@ -393,7 +420,8 @@ export class CommentsPane implements Pane {
     this.#which = "open";
     this.#panel.enter(this, from);
     const card = isInBody ? this.#followCaret() : undefined;
-    (card ?? this.#composer.box).focus();
+    if (card) card.enter();
+    else this.#composer.box.focus();
   }
 }
 

@@ -2,7 +2,7 @@ import { decodeComment, type Id, type Story } from "../../laptop";
 import { quoted } from "../format";
 import type { Notices } from "../notices";
 import { shortened } from "../review/tracked-passage";
-import type { Thread } from "./threads";
+import type { Thread } from "./thread";
 
 const QUOTED_LENGTH = 100;
 

@@ -3,14 +3,24 @@ import { type Span, type Story, spansBetween } from "../../laptop";
 import { type Child, element } from "../element";
 import { styledWords } from "../formatting/styled-words";
 import { changeOf, withSpans } from "../suggestions/suggested-change";
-import type { Thread } from "./threads";
+import type { Thread } from "./thread";
+import type { Part } from "./wordings";
 
-/** The words that a thread is about. A suggestion's are shown as they are, and as they would be. */
-export function quotedIn(story: Story, doc: Text, thread: Thread): Child[] {
-  const { replaces, comment, passage } = thread;
-  const quote = passage?.quote ?? "";
-  if (!replaces) return [quote.trim() || "(a space)"];
-  const change = changeOf(story, thread);
+/** The words that a thread is about. Each part of a suggestion is shown as it is, and as it would be. */
+export function quotedIn(story: Story, doc: Text, thread: Thread): HTMLElement[] {
+  const lines = thread.isSuggestion
+    ? (thread.quoted?.parts ?? []).map((part) => quotedPart(story, doc, part))
+    : [[thread.passage?.quote.trim() || "(a space)"]];
+  return lines.map((line) => element("span", {}, ...line));
+}
+
+function quotedPart(story: Story, doc: Text, suggested: Part): Child[] {
+  const {
+    replaces,
+    text,
+    passage: { quote },
+  } = suggested;
+  const change = changeOf(story, suggested);
   const start = change ? change.from - replaces.from : 0;
   const old = change ? story.formatting.inlineSpans(start, start + quote.length) : [];
   const shown = (text: string, spans: readonly Span[] = []) =>
@@ -21,7 +31,7 @@ export function quotedIn(story: Story, doc: Text, thread: Thread): Child[] {
   return [
     ...part(quote.length - quote.trimStart().length, replaces.from),
     element("del", {}, ...part(replaces.from, replaces.to)),
-    element("ins", {}, ...shown(comment.text, spans)),
+    element("ins", {}, ...shown(text, spans)),
     ...part(replaces.to, quote.trimEnd().length),
   ];
 }

@@ -13,126 +13,21 @@ import {
 } from "../../laptop";
 import { provesAcceptance } from "./acceptance-proof";
 import { remakesOf } from "./known-remakes";
+import { Discussion, type Message, Thread } from "./thread";
+import { type Part, Wording } from "./wordings";
 
-export interface Message {
-  readonly key: string;
-  readonly user: string;
-  /** By its writer's clock. */
-  readonly atMillis: number;
-  /** Empty for a reply that only reopens the thread. */
-  readonly text: string;
-  /** How many replies its writer had seen. */
-  readonly seen: number;
-}
-
-/** What is said in a thread. It may arrive before the comment that starts the thread. */
-class Discussion {
-  readonly replies: Message[] = [];
-  /** By how many replies each had seen. */
-  readonly resolves = new Map<number, Message>();
-  readonly resolvers = new Set<string>();
-  /** Undefined until the comment that starts it is here. */
-  thread: Thread | undefined;
-  /** Claims to have accepted it, which wait for the thread to be checked against. */
-  readonly claims: (Message & Id)[] = [];
-  accepted: Message | undefined;
-
-  addResolve(message: Message): void {
-    this.resolvers.add(message.user);
-    const rival = this.resolves.get(message.seen);
-    if (!rival || inOrder(message, rival) < 0) this.resolves.set(message.seen, message);
-  }
-
-  checkClaims(story: Pick<Story, "replica">): void {
-    if (!this.thread) return;
-    const { passage, replaces, comment } = this.thread;
-    for (const claim of this.claims.splice(0)) {
-      if (!passage || !replaces || (this.accepted && inOrder(this.accepted, claim) < 0)) continue;
-      if (provesAcceptance(story.replica, claim, passage, replaces, comment.text))
-        this.accepted = claim;
-    }
-  }
-
-  static of(parts: readonly Discussion[]): Discussion {
-    const all = new Discussion();
-    for (const { replies, resolves } of parts) {
-      for (const reply of replies) all.replies.push(reply);
-      for (const resolve of resolves.values()) all.addResolve(resolve);
-    }
-    return all;
-  }
-}
-
-/**
- * A comment and its replies. It is resolved if somebody who had seen every reply resolved it, so a
- * reply that was written meanwhile keeps it open, and a later one reopens it.
- */
-export class Thread {
-  readonly #own: Discussion;
-  #discussion: Discussion;
-  #sorted = 0;
-
-  constructor(
-    readonly id: Id,
-    readonly comment: Message,
-    /** Undefined for a comment on the whole story. */
-    readonly passage: Passage | undefined,
-    discussion: Discussion,
-    /** Only for a suggestion, whose comment's text is then the new words. */
-    readonly replaces?: Replaced,
-  ) {
-    this.#own = discussion;
-    this.#discussion = discussion;
-  }
-
-  /** Shows these with its own, in place of any that it was given before. */
-  adopt(discussions: readonly Discussion[]): void {
-    if (discussions.length === 0 && this.#discussion === this.#own) return;
-    this.#discussion =
-      discussions.length > 0 ? Discussion.of([this.#own, ...discussions]) : this.#own;
-    this.#sorted = 0;
-  }
-
-  get replyCount(): number {
-    return this.#discussion.replies.length;
-  }
-
-  /** In the same order on every laptop, each after all that its writer had seen. */
-  get replies(): readonly Message[] {
-    const { replies } = this.#discussion;
-    if (this.#sorted < replies.length) this.#sorted = replies.sort(inOrder).length;
-    return replies;
-  }
-
-  get resolved(): Message | undefined {
-    return this.accepted ?? this.#discussion.resolves.get(this.replyCount);
-  }
-
-  /** Nothing reopens a suggestion that is accepted. To resolve one is to reject it. */
-  get accepted(): Message | undefined {
-    return this.#own.accepted;
-  }
-
-  /** Whether its writer has resolved it. An acceptance by somebody who had not heard of that still counts. */
-  get wasTakenBack(): boolean {
-    return this.#own.resolvers.has(this.comment.user);
-  }
-
-  /** Whether it is a suggestion that its writer took back, or went on typing, before anybody answered. */
-  get isWithdrawn(): boolean {
-    return (
-      !!this.replaces &&
-      !this.accepted &&
-      this.replyCount === 0 &&
-      this.resolved?.user === this.comment.user
-    );
-  }
+/** Somebody says that they have accepted a wording. It waits for that wording, to be checked against. */
+interface Claim {
+  readonly id: Id;
+  readonly message: Message;
+  readonly discussion: Discussion;
+  readonly wording: string;
 }
 
 type Annotated = Pick<Story, "annotations" | "annotate" | "replica">;
 
 /**
- * A story's comments, read from its annotations. The result does not depend on the order in which
+ * A story's comments and suggestions, read from its annotations. The result does not depend on the order in which
  * those arrived, and each is read once.
  */
 export class Threads {
@@ -141,6 +36,8 @@ export class Threads {
   readonly #discussions = new Map<string, Discussion>();
   /** An acceptance has an author of its own, so only each one's first claim is worth checking. */
   readonly #claimants = new Set<Author>();
+  readonly #parts = new Map<string, Part>();
+  #claims: Claim[] = [];
   #annotations: readonly Annotation[] = [];
   #read = 0;
   #isAdoptionDue = false;
@@ -164,6 +61,8 @@ export class Threads {
       this.#byUser.clear();
       this.#discussions.clear();
       this.#claimants.clear();
+      this.#parts.clear();
+      this.#claims = [];
     }
     while (this.#read < this.#annotations.length && performance.now() < deadline) {
       const annotation = this.#annotations[this.#read++] as Annotation;
@@ -171,6 +70,7 @@ export class Threads {
       if (event && event.kind !== "copy") this.#add(annotation, event);
       changed ||= event !== undefined || isRemake(annotation);
     }
+    if (changed) this.#claims = this.#claims.filter((claim) => !this.#settle(claim));
     this.#isAdoptionDue ||= changed;
     if (this.#isAdoptionDue && this.isRead) {
       this.#isAdoptionDue = false;
@@ -204,9 +104,38 @@ export class Threads {
     return this.#byUser.get(user) ?? [];
   }
 
-  start(text: string, passage: Passage | undefined, replaces?: Replaced): Id {
-    this.#write({ kind: "start", atMillis: Date.now(), text, passage, replaces });
-    return this.#story.annotations.at(-1) as Id;
+  /** Each true acceptance, and whose suggestion it made. */
+  acceptances(): { claim: Id; writer: string }[] {
+    return [...this.#byUser].flatMap(([writer, own]) =>
+      own.flatMap(({ acceptances }) => acceptances.map(({ claim }) => ({ claim, writer }))),
+    );
+  }
+
+  start(text: string, passage: Passage | undefined): Id {
+    return this.#write({ kind: "start", atMillis: Date.now(), text, passage });
+  }
+
+  /** It means nothing until a wording names it. */
+  addPart(text: string, passage: Passage, replaces: Replaced): Part {
+    const id = this.#write({ kind: "part", atMillis: Date.now(), text, passage, replaces });
+    this.read(Infinity);
+    return this.#parts.get(spellId(id)) as Part;
+  }
+
+  /** Gives one of the user's suggestions a new wording, or with no thread starts one. No parts withdraw it. */
+  reword(thread: Thread | undefined, parts: readonly Part[], saw: readonly Id[]): Thread {
+    const id = this.#write({
+      kind: "wording",
+      atMillis: Date.now(),
+      thread: thread?.id,
+      parts: parts.map(({ id }) => id),
+      revision: thread ? thread.wordings.nextRevision : 0,
+      after: thread?.wordings.replacedByNext.map(({ id }) => id) ?? [],
+      heard: [thread?.acceptances.length ?? 0, thread?.rejections.length ?? 0],
+      saw,
+    });
+    this.read(Infinity);
+    return thread ?? (this.find(id) as Thread);
   }
 
   /** @param seen how many replies the user has been shown */
@@ -214,8 +143,9 @@ export class Threads {
     this.#write({ kind: "reply", atMillis: Date.now(), text, thread: id, seen });
   }
 
-  resolve({ id }: Pick<Thread, "id">, seen: number): void {
-    this.#write({ kind: "resolve", atMillis: Date.now(), thread: id, seen });
+  /** @param wording the one of a suggestion's that the user has been shown */
+  resolve({ id }: Pick<Thread, "id">, seen: number, wording?: Wording): void {
+    this.#write({ kind: "resolve", atMillis: Date.now(), thread: id, wording: wording?.id, seen });
   }
 
   /**
@@ -233,34 +163,77 @@ export class Threads {
     }
   }
 
-  #write(event: CommentEvent): void {
+  #write(event: CommentEvent): Id {
     this.#story.annotate(encodeComment(event), false);
+    const { author, number } = this.#story.annotations.at(-1) as Id;
+    return { author, number };
   }
 
   #add({ author, number }: Annotation, event: Exclude<CommentEvent, { kind: "copy" }>): void {
     const id = { author, number };
-    const { user } = author;
-    const message = { text: "", seen: 0, ...event, key: spellId(id), user };
-    const threadKey = event.kind === "start" ? message.key : spellId(event.thread);
-    const discussion = this.#discussions.get(threadKey) ?? new Discussion();
-    this.#discussions.set(threadKey, discussion);
-    if (event.kind === "start") {
-      discussion.thread = new Thread(id, message, event.passage, discussion, event.replaces);
-      const own = this.#byUser.get(user) ?? [];
-      own.push(discussion.thread);
-      this.#byUser.set(user, own);
-    } else if (event.kind === "reply") {
-      discussion.replies.push(message);
-    } else if (event.kind === "accept") {
-      if (!this.#claimants.has(author)) discussion.claims.push({ ...message, ...id });
-      this.#claimants.add(author);
-    } else {
-      discussion.addResolve(message);
-    }
-    discussion.checkClaims(this.#story);
-  }
-}
+    const [{ user }, key, { atMillis }] = [author, spellId(id), event];
+    if ((event.kind === "part" || event.kind === "start") && event.passage && event.replaces)
+      this.#parts.set(key, {
+        id,
+        text: event.text,
+        passage: event.passage,
+        replaces: event.replaces,
+      });
+    if (event.kind === "part") return;
 
-function inOrder(a: Message, b: Message): number {
-  return a.seen - b.seen || a.atMillis - b.atMillis || (a.key < b.key ? -1 : 1);
+    const thread = (event.kind !== "start" && event.thread) || id;
+    const threadKey = spellId(thread);
+    const discussion = this.#discussions.get(threadKey) ?? new Discussion(thread);
+    this.#discussions.set(threadKey, discussion);
+    const [text, seen] = ["text" in event ? event.text : "", "seen" in event ? event.seen : 0];
+    const message = { key, user, atMillis, text, seen };
+    const partOf = (part: Id) =>
+      part.author.user === user ? this.#parts.get(spellId(part)) : undefined;
+    switch (event.kind) {
+      case "start": {
+        const only = {
+          parts: [id],
+          revision: 0,
+          after: [],
+          heard: [0, 0] as const,
+          saw: event.replaces?.saw,
+        };
+        if (event.replaces) discussion.wordings.add(new Wording(id, only, partOf));
+        const passage = event.replaces ? undefined : event.passage;
+        this.#open(new Thread(id, message, passage, !!event.replaces, discussion), discussion);
+        return;
+      }
+      case "wording":
+        if (thread.author.user === user) discussion.wordings.add(new Wording(id, event, partOf));
+        if (!event.thread)
+          this.#open(new Thread(id, message, undefined, true, discussion), discussion);
+        return;
+      case "reply":
+        discussion.replies.push(message);
+        return;
+      case "resolve":
+        discussion.addResolve(spellId(event.wording ?? thread), message);
+        return;
+      case "accept":
+        if (!this.#claimants.has(author))
+          this.#claims.push({ id, message, discussion, wording: spellId(event.wording ?? thread) });
+        this.#claimants.add(author);
+    }
+  }
+
+  #open(thread: Thread, discussion: Discussion): void {
+    const own = this.#byUser.get(thread.comment.user) ?? [];
+    own.push(thread);
+    this.#byUser.set(thread.comment.user, own);
+    discussion.thread = thread;
+  }
+
+  /** Says whether all that it takes to judge the claim has arrived. */
+  #settle({ id, message, discussion, wording: key }: Claim): boolean {
+    const wording = discussion.wordings.find(key);
+    if (!wording?.isWhole) return false;
+    if (provesAcceptance(this.#story.replica, id, wording.parts))
+      discussion.addAcceptance({ claim: id, message, wording });
+    return true;
+  }
 }

@@ -1,15 +1,14 @@
-import { parseId, type Story } from "../../laptop";
+import type { Story } from "../../laptop";
 import { Threads } from "../comments/threads";
 
 /** For each burst that accepted a suggestion, who had suggested it. */
 export function suggestersByBurst(story: Story): Map<number, string> {
   const threads = new Threads(story);
   threads.read(Infinity);
+  const { logs } = story.replica.history;
   return new Map(
-    threads.inTurn("resolved").flatMap(({ accepted, comment }) => {
-      if (!accepted) return [];
-      const { author, number } = parseId(accepted.key);
-      return [[story.replica.history.logs.of(author).burstOf(number), comment.user]];
-    }),
+    threads
+      .acceptances()
+      .map(({ claim, writer }) => [logs.of(claim.author).burstOf(claim.number), writer]),
   );
 }

@@ -72,7 +72,6 @@ export class CardIndex {
   *settle(): Work {
     for (const author of drain(this.#checked)) {
       for (const { clash, set } of this.#filed.get(author)?.values() ?? []) {
-        if (set.status === "cleared") continue;
         if (this.#statusOf(clash) !== set.status) this.file(author, clash.step, clash);
         yield;
       }

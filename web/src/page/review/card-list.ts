@@ -35,6 +35,9 @@ const HEADINGS: Record<CardStatus, { title: string; noun: string; remark: string
   },
 };
 
+const KEPT_UNCHECKED =
+  "Somebody has kept another wording, so no earlier check counts. Read it as it is now.";
+
 export interface CardListOptions {
   member: Member;
   story: Story;
@@ -84,10 +87,13 @@ export class CardList {
         : wordings.map(({ letters }) =>
             card.section === "body" ? stylesOfLetters(story, letters) : [],
           );
-    this.#shown = { steps: card.steps, summary, styles };
+    const steps = annotations.withRivals(card.steps);
+    this.#shown = { steps, summary, styles };
     const [clash] = card.clashes;
     const checkers = clash ? annotations.checkersOf(clash.own.concat(clash.others)) : [];
     const passage = describeCard(story.section(card.section), card, checkers);
+    if (this.#status === "unchecked" && steps.length > card.steps.length)
+      passage.push(element("p", { class: "remark why" }, KEPT_UNCHECKED));
     const copies =
       cards.hints.copiesOf(card).length > 0 &&
       element(
@@ -133,10 +139,11 @@ export class CardList {
 
   /** Leaves the cards that have only just come, since the user cannot have meant those. */
   #checkAll(): void {
-    const { cards, recent } = this.#options;
+    const { annotations, cards, recent } = this.#options;
     const since = performance.now() - READING_MILLIS;
     const isOld = ({ author, to }: IdRange) => to <= recent.firstAfter(author, since);
-    this.#check(cards.all(this.#status).flatMap(({ steps }) => (steps.every(isOld) ? steps : [])));
+    const all = cards.all(this.#status).map(({ steps }) => annotations.withRivals(steps));
+    this.#check(all.filter((steps) => steps.every(isOld)).flat());
   }
 
   #edit(): void {
@@ -174,9 +181,12 @@ export class CardList {
         formattedAs.of({ spans }),
         typedAgain.of(wording.splices.flatMap(({ letters }) => letters)),
       ];
-      view.dispatch({ changes: wording.splices, userEvent: RESOLVE, annotations });
-      if (view.state.doc !== doc && cards.hints.copiesOf(card).length === 0)
-        this.#check(card.steps);
+      let steps: readonly IdRange[] = [];
+      story.transact(() => {
+        view.dispatch({ changes: wording.splices, userEvent: RESOLVE, annotations });
+        if (view.state.doc !== doc) steps = this.#options.annotations.keep(card.steps);
+      });
+      if (steps.length > 0 && cards.hints.copiesOf(card).length === 0) this.#check(steps);
     }
     this.stepper.refresh();
   }

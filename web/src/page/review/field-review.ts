@@ -112,7 +112,7 @@ export class FieldReview {
       cards.map(({ label, kept, lost, sides, status }) => [
         label,
         kept?.value,
-        lost.length,
+        this.#options.annotations.withRivals(lost.map(({ set }) => rangeOf(set))).length,
         sides.map(({ value, set }) => [value, set.step]),
         status,
       ]),
@@ -125,10 +125,11 @@ export class FieldReview {
   #card({ name, label, kept, use, lost, sides, status }: ValueCard): HTMLElement {
     const { member, annotations, refusesChange, onChecked } = this.#options;
     const steps = lost.map(({ set }) => rangeOf(set));
+    const shown = annotations.withRivals(steps);
     const choose = (value?: string) => () => {
       if (value !== undefined && refusesChange()) return;
       if (value !== undefined) use(value);
-      annotations.check(steps, member.isEditor);
+      annotations.check(value === undefined ? shown : annotations.keep(steps), member.isEditor);
       onChecked();
     };
     const row = (verb: string, { value, set }: FieldChange, action: Node | false) =>

@@ -9,11 +9,11 @@ export interface SuggestionBase {
   readonly ownAcceptances: ReadonlySet<Author>;
 }
 
-/** Finds, among a story's annotations in any order, the suggestion that each acceptance made. */
+/** Finds, among a story's annotations in any order, the wording that each acceptance made. */
 export class SuggestionClaims {
   readonly #bases = new Map<string, SuggestionBase>();
   readonly #acceptancesFor = new Map<string, Set<Author>>();
-  readonly #accepted = new Map<Author, { thread: string; steps: number }>();
+  readonly #accepted = new Map<Author, { wording: string; steps: number }>();
   /** Suggestions of release 0.2, which do not say what their writers had seen. */
   readonly #baseless = new Set<string>();
   readonly #early = new Map<string, Author[]>();
@@ -23,21 +23,22 @@ export class SuggestionClaims {
     const { author, number, body } = annotation;
     const event = decodeComment(body);
     if (event?.kind === "accept" && !this.#accepted.has(author)) {
-      const thread = spellId(event.thread);
-      const base = this.#bases.get(thread);
-      this.#accepted.set(author, { thread, steps: number });
+      const wording = spellId(event.wording ?? event.thread);
+      const base = this.#bases.get(wording);
+      this.#accepted.set(author, { wording, steps: number });
       if (base) this.#acceptancesFor.get(base.user)?.add(author);
-      else this.#early.set(thread, [...(this.#early.get(thread) ?? []), author]);
+      else this.#early.set(wording, [...(this.#early.get(wording) ?? []), author]);
     }
-    if (event?.kind !== "start" || !event.replaces) return false;
+    if (event?.kind !== "wording" && !(event?.kind === "start" && event.replaces)) return false;
+    const saw = event.kind === "wording" ? event.saw : event.replaces?.saw;
     const [{ user }, key] = [author, spellId(annotation)];
-    if (!event.replaces.saw) {
+    if (!saw) {
       this.#baseless.add(key);
       return this.#early.delete(key);
     }
     const ownAcceptances = this.#acceptancesFor.get(user) ?? new Set();
     this.#acceptancesFor.set(user, ownAcceptances);
-    this.#bases.set(key, { user, saw: event.replaces.saw, ownAcceptances });
+    this.#bases.set(key, { user, saw, ownAcceptances });
     for (const accepter of this.#early.get(key) ?? []) ownAcceptances.add(accepter);
     return this.#early.delete(key);
   }
@@ -45,13 +46,13 @@ export class SuggestionClaims {
   /** Whether this step made the change of a suggestion that has no base. */
   isBaseless(author: Author, step: number): boolean {
     const accepted = this.#accepted.get(author);
-    return !!accepted && step < accepted.steps && this.#baseless.has(accepted.thread);
+    return !!accepted && step < accepted.steps && this.#baseless.has(accepted.wording);
   }
 
   /** If this author accepted a suggestion: its base, and how many steps that took. */
   of(author: Author): { base: SuggestionBase; steps: number } | undefined {
     const accepted = this.#accepted.get(author);
-    const base = accepted && this.#bases.get(accepted.thread);
+    const base = accepted && this.#bases.get(accepted.wording);
     return base && { base, steps: accepted.steps };
   }
 }

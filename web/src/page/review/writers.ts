@@ -1,4 +1,4 @@
-import { type Author, parseId, type Story } from "../../laptop";
+import type { Author, Story } from "../../laptop";
 import { Threads } from "../comments/threads";
 
 /** Gives the user whose words an author's steps are. */
@@ -14,7 +14,7 @@ export function writersIn(story: Story): WriterOf {
     suggesters: new Map<Author, string>(),
   };
   known.set(history, { threads, suggesters });
-  for (const { accepted, comment } of threads.read(Infinity) ? threads.inTurn("resolved") : [])
-    if (accepted) suggesters.set(parseId(accepted.key).author, comment.user);
+  for (const { claim, writer } of threads.read(Infinity) ? threads.acceptances() : [])
+    suggesters.set(claim.author, writer);
   return (author) => suggesters.get(author) ?? author.user;
 }

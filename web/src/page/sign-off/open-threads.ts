@@ -1,5 +1,7 @@
-import { type Story, spellId } from "../../laptop";
-import { type Thread, Threads } from "../comments/threads";
+import type { Story } from "../../laptop";
+import type { Thread } from "../comments/thread";
+import { Threads } from "../comments/threads";
+import type { Part } from "../comments/wordings";
 import { element, fill } from "../element";
 import { count, listed, quoted } from "../format";
 import { shortened } from "../review/tracked-passage";
@@ -7,6 +9,7 @@ import { throttle } from "../throttle";
 import { warning } from "./warning";
 
 const MAX_LISTED = 50;
+const PARTS_LISTED = 3;
 const QUOTED_LENGTH = 100;
 const REFRESH_MILLIS = 250;
 
@@ -32,23 +35,18 @@ export class OpenThreads {
     return this.#known.some((key) => !known.has(key));
   }
 
-  /** A suggestion is made anew at each key, so it is known by its writer and its base, which stay. */
   #refresh(): string[] {
     this.#threads.read(Infinity);
     const open = this.#threads.inTurn("open");
     fill(this.element, listOf(open));
     this.element.hidden = open.length === 0;
-    return open.map(({ comment, replaces, replyCount }) =>
-      replaces?.saw && replyCount === 0
-        ? `${comment.user} ${replaces.saw.map(spellId)}`
-        : `${comment.key} ${replyCount}`,
-    );
+    return open.map(({ comment, replyCount }) => `${comment.key} ${replyCount}`);
   }
 }
 
 function listOf(open: readonly Thread[]): HTMLElement | undefined {
   if (open.length === 0) return undefined;
-  const suggestions = open.filter(({ replaces }) => replaces).length;
+  const suggestions = open.filter(({ isSuggestion }) => isSuggestion).length;
   const counts = [
     count(suggestions, "open suggestion"),
     count(open.length - suggestions, "open comment"),
@@ -61,12 +59,23 @@ function listOf(open: readonly Thread[]): HTMLElement | undefined {
   );
 }
 
-function describe({ comment: { user, text }, passage, replaces }: Thread): string {
-  const brief = (words: string) => quoted(shortened(words.replaceAll("\n", "¶"), QUOTED_LENGTH));
-  if (!replaces) return `${user}: ${brief(text)}`;
-  const old = passage?.quote.slice(replaces.from, replaces.to);
-  if (!old) return `${user} would add ${brief(text)}`;
-  return text
-    ? `${user} would change ${brief(old)} to ${brief(text)}`
-    : `${user} would cut ${brief(old)}`;
+function describe({ comment: { user, text }, isSuggestion, parts, replies }: Thread): string {
+  if (!isSuggestion) return `${user}: ${brief(text)}`;
+  if (parts.length === 0) {
+    const last = replies.findLast((reply) => reply.text !== "");
+    return `${user} withdrew a suggestion${last ? `, to which ${last.user} replied ${brief(last.text)}` : ""}`;
+  }
+  const more = parts.length - PARTS_LISTED;
+  const changes = parts.slice(0, PARTS_LISTED).map(describePart);
+  return `${user} would ${listed(more > 0 ? [...changes, `make ${count(more, "more change")}`] : changes)}`;
+}
+
+function describePart({ text, passage, replaces }: Part): string {
+  const old = passage.quote.slice(replaces.from, replaces.to);
+  if (!old) return `add ${brief(text)}`;
+  return text ? `change ${brief(old)} to ${brief(text)}` : `cut ${brief(old)}`;
+}
+
+function brief(words: string): string {
+  return quoted(shortened(words.replaceAll("\n", "¶"), QUOTED_LENGTH));
 }

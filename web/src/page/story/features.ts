@@ -70,10 +70,7 @@ const commentsAndSuggestions: Feature = (page) => {
     editor: () => page.views().body,
     undoOrder,
     onRefused,
-    onStale: (what) =>
-      page.notices.tell("edit", what, "It stays under Comments, but cannot be accepted.", {
-        alarm: true,
-      }),
+    onNews: (title, detail) => page.notices.tell("suggestion", title, detail, { alarm: true }),
     onWritten: (unfinished) => comments.onSuggested(unfinished),
   });
   suggesting.guardFields(page.places.header);

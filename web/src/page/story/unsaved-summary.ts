@@ -25,7 +25,7 @@ function describeComments(story: Story): string[] {
   return story.annotations.flatMap(({ author, number, body }) => {
     const event = number >= story.firstUnsaved(author) && decodeComment(body);
     if (!event || !("text" in event)) return [];
-    if (event.kind === "start" && event.replaces) {
+    if (event.kind !== "reply" && event.replaces) {
       const quote = event.passage?.quote ?? "";
       return `Suggested that “${quote}” should read:\n${quote.slice(0, event.replaces.from)}${event.text}${quote.slice(event.replaces.to)}`;
     }

@@ -1,6 +1,6 @@
 import { type Story, spellId } from "../../laptop";
 import { askCluster } from "../api";
-import type { Thread } from "../comments/threads";
+import type { Wording } from "../comments/wordings";
 import { versionName, waitUntilSynced } from "../saved-version";
 
 const TIMEOUT_MILLIS = 30_000;
@@ -9,7 +9,7 @@ const TIMEOUT_MILLIS = 30_000;
  * Has a node make the change, so that it is made once. Resolves with why it was not, if it was not.
  * It asks even if the story is not live, which it is not whenever the laptop moves to another node.
  */
-export async function accept(story: Story, { id }: Thread): Promise<string | undefined> {
+export async function accept(story: Story, { id }: Wording): Promise<string | undefined> {
   const body = JSON.stringify({ suggestion: spellId(id), version: versionName(story) });
   await waitUntilSynced(story);
   try {

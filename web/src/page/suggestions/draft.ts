@@ -46,10 +46,12 @@ export const draft = StateField.define<Draft | undefined>({
       if (!own) return Decoration.none;
       const { anchor, far } = own;
       const head = main.empty ? own.head : main.head < main.anchor ? 0 : own.text.length;
-      const near = drawn(own, { from: Math.min(anchor, head), to: Math.max(anchor, head) });
+      const near = drawn(state.doc, own, {
+        chosen: { from: Math.min(anchor, head), to: Math.max(anchor, head) },
+      });
       if (!far) return Decoration.set(near, true);
       const chosen =
         far.to < own.to ? { from: far.offset, to: far.text.length } : { from: 0, to: far.offset };
-      return Decoration.set(near.concat(drawn(far, chosen)), true);
+      return Decoration.set(near.concat(drawn(state.doc, far, { chosen })), true);
     }),
 });

@@ -54,7 +54,7 @@ export function proposalInput(
     if (!copied || !clipboardData) return false;
     putOnClipboard(clipboardData, copied.words);
     if (type === "copy") return true;
-    if (view.state.selection.main.empty) remove(copied.range);
+    if (view.state.selection.main.empty) replace(copied.range, "", "delete.cut");
     else view.dispatch(view.state.replaceSelection(""), { userEvent: "delete.cut" });
     return true;
   };

@@ -8,10 +8,10 @@ import {
   type SelectionRange,
 } from "@codemirror/state";
 import { Direction, type EditorView, type KeyBinding, keymap } from "@codemirror/view";
-import { paragraphEdge } from "../editor/paragraph-edges";
 import { endOf } from "../formatting/table";
 import { draft } from "./draft";
 import type { Proposal } from "./proposal";
+import { edgeInBody, edgeInWords, inNextRow } from "./proposal-rows";
 import {
   type ProposalIn,
   selecting,
@@ -61,6 +61,11 @@ export function proposalMotion(proposalIn: ProposalIn): Extension {
     const here = (extending || view.state.selection.main.empty) && selected(view);
     if (!here) return false;
     const { proposal, head } = here;
+    const inRow = inNextRow(view, proposal, head, isDown);
+    if (inRow !== undefined) {
+      view.dispatch(selectingAcross(proposal, extending ? here.anchor : inRow, inRow));
+      return true;
+    }
     const { doc } = proposal;
     const line = doc.lineAt(head);
     const lineBreak = isDown ? line.to : line.from - 1;
@@ -88,16 +93,17 @@ export function proposalMotion(proposalIn: ProposalIn): Extension {
     const proposal = proposalIn(view.state);
     if (!proposal) return false;
     const [here, start] = [wantedSelection(proposal, view.state), movingEnd(view.state)];
-    const moved =
-      paragraphEdge(view, start, isForward ? 1 : -1) ?? view.moveToLineBoundary(start, isForward);
-    const reached = furthest(proposal, moved.head, isForward);
+    const { moved, hasPassedBreak } = edgeInBody(view, proposal, start, isForward);
     const head = here?.head ?? furthest(proposal, start.head, false);
+    const reached =
+      edgeInWords(view, proposal, head, isForward) ?? furthest(proposal, moved.head, isForward);
     const line = proposal.doc.lineAt(head);
     const [first, last] = isForward ? [head, endOf(line)] : [line.from, head];
     const at = Math.max(first, Math.min(last, reached));
-    if (extending) return extend(view, here, at, moved);
-    if (!proposal.placeOf(at).change && !view.state.field(draft)?.isReversed) return false;
-    view.dispatch(selectingAcross(proposal, at, at, moved));
+    if (extending && !(hasPassedBreak && here)) return extend(view, here, at, moved);
+    const isAsUsual = !hasPassedBreak && !proposal.placeOf(at).change;
+    if (isAsUsual && !view.state.field(draft)?.isReversed) return false;
+    view.dispatch(selectingAcross(proposal, extending && here ? here.anchor : at, at, moved));
     return true;
   };
 

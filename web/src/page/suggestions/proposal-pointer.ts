@@ -77,7 +77,11 @@ interface Pointed {
   readonly isInWords: boolean;
 }
 
-function pointedAt(view: EditorView, proposal: Proposal, { x, y }: MouseEvent): Pointed {
+export function pointedAt(
+  view: EditorView,
+  proposal: Proposal,
+  { x, y }: { x: number; y: number },
+): Pointed {
   const words = view.root.elementFromPoint(x, y)?.closest(".cm-content ins.suggested");
   const at = words ? view.posAtDOM(words) : view.posAtCoords({ x, y }, false);
   const change = proposal.changes.find(({ to }) => to === at);

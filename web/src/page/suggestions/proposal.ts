@@ -1,23 +1,24 @@
 import { ChangeSet, EditorState, type Text, type TransactionSpec } from "@codemirror/state";
-import {
-  type Id,
-  layerOf,
-  type ParagraphStyle,
-  type Span,
-  type Story,
-  spansBetween,
-} from "../../laptop";
+import { layerOf, type ParagraphStyle, type Span, type Story, spansBetween } from "../../laptop";
 import type { Range } from "../anchored-range";
+import type { Thread } from "../comments/thread";
+import type { Part } from "../comments/wordings";
 import { type Looks, planWishes } from "../formatting/edit-plan";
 import type { Styles } from "../formatting/patches";
 import { type Origin, originsBetween, originsIn } from "../origins";
 import { type SuggestedChange, wordsAround } from "./suggested-change";
 
-/** One of the user's own suggestions. */
+/** A stored part, and the suggestion that has it. */
+export interface Source {
+  readonly thread: Thread;
+  readonly part: Part;
+}
+
+/** A part of one of the user's own suggestions. */
 export interface OwnChange extends SuggestedChange {
   readonly spans: readonly Span[];
-  /** The stored suggestions that it stands for. */
-  readonly sources: readonly Id[];
+  /** The stored parts that it stands for. */
+  readonly sources: readonly Source[];
 }
 
 /** A position in the body. With an `offset`, it is so far into the new words that are drawn there. */
@@ -172,12 +173,14 @@ export class Proposal implements Styles {
    * The proposal after a wanted range is replaced, and the styles that then wait at the caret.
    *
    * @param how the edit's annotations and user event
+   * @param moved the characters that `insert` copies, if any
    */
   edited(
     { from, to }: Range,
     insert: string,
     how: TransactionSpec,
     pending: Looks,
+    moved: readonly Origin[] = [{ first: undefined, text: insert }],
   ): { proposal: Proposal; pending: Looks } {
     const end = from + insert.length;
     const edit = this.state(from, to).update({
@@ -219,6 +222,11 @@ export class Proposal implements Styles {
       text,
       spans: unbroken(spansBetween(spans, wanted.from, Infinity, 0)),
       paragraphs: keepsParagraph ? undefined : text.split("\n").map(styleOf),
+      origins: [
+        ...this.originsIn({ from: wanted.from, to: from }),
+        ...moved,
+        ...this.originsIn({ from: to, to: wanted.to }),
+      ],
       sources: absorbed.flatMap(({ sources }) => sources),
     };
     const changes = this.changes

@@ -9,9 +9,9 @@ import {
   type SuggestedStyles,
 } from "../../laptop";
 import { type AnchoredRange, anchor, type Range } from "../anchored-range";
-import type { Thread } from "../comments/threads";
+import type { Part } from "../comments/wordings";
 import { looksAt, spansOf } from "../formatting/edit-plan";
-import type { Origin } from "../origins";
+import { type Origin, originsOf } from "../origins";
 
 /** A word is followed no further than this, as in scripts with no spaces. */
 const WORD_LENGTH = 24;
@@ -66,20 +66,26 @@ export function latestSteps({ replica }: Story): Id[] {
     .map(({ author, count }) => ({ author, number: count - 1 }));
 }
 
-/** What accepting it would do. Undefined for a comment, or if its passage no longer reads as it did. */
+/** What accepting it would do. Undefined if its passage no longer reads as it did. */
 export function changeOf(
   story: Story,
-  { passage, replaces, comment }: Thread,
+  { passage, replaces, text }: Part,
 ): SuggestedChange | undefined {
-  const range = replaces && passage && story.replica.rangeOf(passage.first, passage.last);
-  if (!replaces || range?.section !== "body" || range.to - range.from !== passage?.quote.length)
-    return undefined;
+  const range = story.replica.rangeOf(passage.first, passage.last);
+  if (range?.section !== "body" || range.to - range.from !== passage.quote.length) return undefined;
   if (story.slice(range.from, range.to) !== passage.quote) return undefined;
   // Only at an end of the story does a change reach its passage's end. No words may have come there.
   if (replaces.from === 0 && range.from > 0) return undefined;
   if (replaces.to === passage.quote.length && range.to < story.length) return undefined;
-  const { from, to, spans, paragraphs } = replaces;
-  return { from: range.from + from, to: range.from + to, text: comment.text, spans, paragraphs };
+  const { from, to, spans, paragraphs, runs } = replaces;
+  const origins = runs && originsOf(text, runs);
+  return { from: range.from + from, to: range.from + to, text, spans, paragraphs, origins };
+}
+
+/** The same for all the parts of a wording, in their order. Undefined unless each of them fits. */
+export function changesOf(story: Story, parts: readonly Part[]): SuggestedChange[] | undefined {
+  const changes = parts.flatMap((part) => changeOf(story, part) ?? []);
+  return parts.length > 0 && changes.length === parts.length ? changes : undefined;
 }
 
 /** Words with no styles of their own take those of all the words that they replace. */

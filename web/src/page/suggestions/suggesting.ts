@@ -9,9 +9,10 @@ import {
 import { EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 import { fitsAnnotation, type Id, type Story, spansBetween } from "../../laptop";
 import type { Range } from "../anchored-range";
-import { clipboardTokens } from "../comments/clipboard-token";
+import { clipboardTokens, pastedToken } from "../comments/clipboard-token";
 import { alreadyChosen } from "../editor/exact-deletes";
 import { divertedChanges, type WantedText, wantedText } from "../editor/joint-edit";
+import { refusalOfKeys } from "../editor/lost-caret";
 import { editVeto } from "../editor/story-binding";
 import { isEdit } from "../editor/undo";
 import type { Direction, UndoOrder, UndoStep } from "../editor/undo-order";
@@ -23,13 +24,16 @@ import { asMoved } from "../formatting/formatted-copy";
 import { pendingLooks } from "../formatting/kept-formatting";
 import { type Edit, keepingCells } from "../formatting/table-rule";
 import { icon } from "../icons";
+import { originsOfEach } from "../origins";
 import { type Draft, draft, setDraft } from "./draft";
-import { OwnSuggestions } from "./own-suggestions";
+import { othersWords } from "./others-words";
+import { type Action, type News, OwnSuggestions } from "./own-suggestions";
 import type { Proposal } from "./proposal";
 import { proposalInput } from "./proposal-input";
 import { proposalMotion } from "./proposal-motion";
 import { proposalPointer } from "./proposal-pointer";
 import { selecting, selectionKind, wantedRange } from "./proposal-view";
+import { NOTHING_SHOWN, setSuggester, shownSuggestions } from "./shown-suggestions";
 import { isTooLong } from "./suggested-change";
 
 const MAX_AT_ONCE = 100;
@@ -37,7 +41,7 @@ const MAX_AT_ONCE = 100;
 const NOT_WORDS = "Only words of the body can be suggested. Switch Suggest off, or add a comment.";
 const REAL_CHANGE = "That would change the story itself. Switch Suggest off first.";
 const TOO_LARGE =
-  "A suggestion has at most 2,300 old and new characters, and one action makes at most 100.";
+  "A suggestion changes at most 100 places, and 2,300 old and new characters in each.";
 const TOO_STYLED = "That has too much formatting for one suggestion. Suggest it in parts.";
 const STRUCK_OUT =
   "You have struck out those words already. Change your new words, or select all the old ones.";
@@ -45,21 +49,20 @@ const STALE = "A colleague has changed the words under your suggestion.";
 const SELECTION_ENDED = "An answer to your suggestion has ended your selection. Select again.";
 const NOT_AT_CARET = "That key cannot delete from inside your suggestion. Select the words first.";
 
-/** An action that has become suggestions. */
-const propose = StateEffect.define<{
-  old: Proposal;
-  next: Proposal;
-  isKey: boolean;
-}>();
+const OVERTAKEN =
+  "That suggestion has been accepted, rejected or changed since, so nothing was taken back.";
+
+/** An action that has become a suggestion. */
+const propose = StateEffect.define<Action>();
 
 export interface SuggestingOptions {
   user: string;
   editor(): EditorView;
   undoOrder: UndoOrder;
   onRefused(reason: string): void;
-  /** The suggestion that is being typed can no longer be accepted. */
-  onStale(what: string): void;
-  /** @param unfinished the suggestions that the draft draws, and that must not be drawn again */
+  /** Tells the user what a colleague has done to their suggestion. */
+  onNews(title: string, detail: string): void;
+  /** @param unfinished the parts that the draft draws, and that must not be drawn again */
   onWritten(unfinished: readonly Id[]): void;
 }
 
@@ -104,12 +107,14 @@ export class Suggesting {
     this.extension = [
       draft,
       selectionKind,
-      clipboardTokens(story, options.user, () => undefined),
+      shownSuggestions.init(() => ({ ...NOTHING_SHOWN, suggester: this.#suggester })),
+      clipboardTokens(story, options.user, () => this.#own.takeLastCut()),
       wantedText.of((state) => (this.#isOn ? this.#wantedText(state) : undefined)),
       editVeto.of(() => (this.#isOn ? REAL_CHANGE : undefined)),
       EditorState.transactionFilter.of((transaction) =>
         this.#isOn && isEdit(transaction) ? this.#divert(transaction) : transaction,
       ),
+      othersWords(options.user, options.onRefused),
       EditorView.updateListener.of((update) => this.#onUpdate(update)),
       proposalInput(
         proposalIn,
@@ -166,8 +171,13 @@ export class Suggesting {
     this.#isOn = !this.#isOn;
     this.#toggle.ariaPressed = String(this.#isOn);
     history.replaceState({ ...history.state, isSuggesting: this.#isOn }, "");
-    this.#endDraft();
-    this.#options.editor().focus();
+    const view = this.#options.editor();
+    view.dispatch({ effects: [setDraft.of(undefined), setSuggester.of(this.#suggester)] });
+    view.focus();
+  }
+
+  get #suggester(): string | undefined {
+    return this.#isOn ? this.#options.user : undefined;
   }
 
   #endDraft(): void {
@@ -228,7 +238,10 @@ export class Suggesting {
   #replace({ from, to }: Range, text: string, userEvent: string): boolean {
     const view = this.#options.editor();
     const { state } = view;
-    const specs = this.#proposing(state, this.#proposalIn(state), [{ from, to, text }], userEvent);
+    const refusal = refusalOfKeys(state);
+    const specs = refusal
+      ? this.#refuse(refusal)
+      : this.#proposing(state, this.#proposalIn(state), [{ from, to, text }], userEvent);
     view.dispatch(...specs);
     return specs.length > 0;
   }
@@ -263,15 +276,34 @@ export class Suggesting {
       return this.#refuse(TOO_LARGE);
     const own = state.field(draft);
     let [next, pending] = [old, state.field(pendingLooks)];
-    for (const { text, spans, ...range } of edits.toReversed()) {
+    const token = userEvent === "input.paste" ? pastedToken(state) : undefined;
+    const dragged = userEvent.startsWith("move")
+      ? edits.flatMap((each) => old.originsIn(each))
+      : [];
+    const moved = originsOfEach(token?.origins ?? dragged, edits);
+    for (const [index, { text, spans, ...range }] of [...edits.entries()].reverse()) {
       const annotations = spans
         ? formattedAs.of({ spans: spansBetween(spans, 0, Infinity, range.from) })
         : [];
       const looks = edits.length === 1 ? pending : {};
-      ({ proposal: next, pending } = next.edited(range, text, { annotations, userEvent }, looks));
+      ({ proposal: next, pending } = next.edited(
+        range,
+        text,
+        { annotations, userEvent },
+        looks,
+        moved[index],
+      ));
     }
     const made = next.changes.filter((each) => !old.changes.includes(each));
-    if (made.some(isTooLong)) return this.#refuse(TOO_LARGE);
+    const isKey = /^(input(\.type.*)?|delete(\.(back|for)ward|\.selection)?)$/.test(userEvent);
+    const action = {
+      old,
+      next,
+      isKey,
+      isCut: userEvent === "delete.cut",
+      completes: token?.suggestion,
+    };
+    if (made.some(isTooLong) || this.#own.hasTooManyParts(action)) return this.#refuse(TOO_LARGE);
     if (!made.every((each) => fitsAnnotation(state.sliceDoc(each.from, each.to) + each.text, each)))
       return this.#refuse(TOO_STYLED);
     const stale = this.#own.isDraftStale && old.changes.find(({ to }) => to === own?.to);
@@ -282,7 +314,7 @@ export class Suggesting {
     const grown = leading.reduce((sum, { from, to, text }) => sum + text.length - (to - from), 0);
     const caret = kept?.caret ?? (leading.at(-1)?.to ?? 0) + grown;
     const { effects = [], ...selection } = selecting(next, caret, caret, pending);
-    const proposed = propose.of({ old, next, isKey: asked.length === 1 });
+    const proposed = propose.of(action);
     // In joining two specs, CodeMirror would drop the effect that ends the draft, since its value is undefined.
     return [{ ...selection, effects: [effects, proposed].flat() }];
   }
@@ -292,11 +324,12 @@ export class Suggesting {
     const proposed = effects.find((effect) => effect.is(propose))?.value;
     const [was, is] = [startState.field(draft), state.field(draft)];
     const isMoved = effects.some((effect) => effect.is(setDraft)) || (was && !is);
-    if (transactions.some((each) => each.isUserEvent("select"))) this.#isSelectionEnded = false;
+    const isSelected = transactions.some((each) => each.isUserEvent("select"));
+    if (isSelected) this.#isSelectionEnded = false;
     if (proposed) {
-      const [{ old, next, isKey }, { action }] = [proposed, this.#options.undoOrder];
-      this.#own.write(old, next, state.doc, is?.to ?? -1, action, isKey);
-    } else if (isMoved) {
+      this.#own.write(proposed, state.doc, is?.to ?? -1, this.#options.undoOrder.action);
+      this.#warnIfStale();
+    } else if (isMoved || (isSelected && !is)) {
       this.#own.enter(
         is && this.#own.proposal(state.doc, was).changes.find(({ to }) => to === is.to),
       );
@@ -306,7 +339,8 @@ export class Suggesting {
   }
 
   #onWritten(state: EditorState): void {
-    this.#options.onWritten((state.field(draft)?.far?.sources ?? []).concat(this.#own.draft ?? []));
+    const drawn = (state.field(draft)?.far?.sources ?? []).concat(this.#own.draft ?? []);
+    this.#options.onWritten(drawn.map(({ part }) => part.id));
   }
 
   /** Accepted words leave the user's suggestions. They would otherwise be shown twice, and suggested again. */
@@ -317,14 +351,38 @@ export class Suggesting {
     if (state.readOnly || state.doc.length !== this.#story.length || !(own || hasNews)) return;
     this.#annotationsFollowed = annotations.length;
     if (!own && !annotations.some(({ author }) => author.user === this.#options.user)) return;
-    const start = this.#own.followAcceptances(state.doc);
+    const { start, overtaken } = this.#own.followAnswers(state.doc);
+    this.#tellOf(overtaken);
     const isAnswered = this.#own.isDraftAnswered || (own?.far && this.#own.isAnswered(own.far));
     if (own && (start !== undefined || isAnswered)) this.#leaveCaret(view, own, start);
     else if (this.#own.isDraftAnswered) this.#endDraft();
     else if (annotations.length > this.#annotationsFollowed) this.#onWritten(state);
+    this.#warnIfStale();
+  }
+
+  #warnIfStale(): void {
     const isStale = this.#own.isDraftStale;
-    if (isStale && !this.#wasStale) this.#options.onStale(STALE);
+    if (isStale && !this.#wasStale)
+      this.#options.onNews(STALE, "It stays under Comments, but cannot be accepted.");
     this.#wasStale = isStale;
+  }
+
+  #tellOf(overtaken: News["overtaken"]): void {
+    const { user, onNews } = this.#options;
+    const thread = this.#own.draft?.thread;
+    const rejecter = thread?.accepted ? undefined : thread?.resolved?.user;
+    if (rejecter && rejecter !== user)
+      onNews(
+        `${rejecter} has rejected the suggestion that you were writing.`,
+        "It is under Comments, in Resolved.",
+      );
+    for (const { message, verb, isOpen } of overtaken)
+      onNews(
+        `${message.user} ${verb} your suggestion before your last change to it arrived.`,
+        verb === "rejected"
+          ? "That change still stands."
+          : `The earlier wording is in the story. ${isOpen ? "What is left is still suggested." : "Nothing else is suggested."}`,
+      );
   }
 
   /**
@@ -363,7 +421,7 @@ export class Suggesting {
     const { editor, undoOrder } = this.#options;
     const action = this.#own.nextAction(direction);
     const take = () => {
-      this.#own.reverse(direction, undoOrder.action);
+      if (!this.#own.reverse(direction, undoOrder.action)) this.#refuse(OVERTAKEN);
       this.#endDraft();
     };
     const show = () => editor().focus();

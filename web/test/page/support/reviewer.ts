@@ -134,9 +134,19 @@ export class Reviewer {
 
   check(asEditor: boolean, cards = this.cards().concat(this.cards("checked"))): this {
     this.annotations.check(
-      cards.flatMap(({ steps }) => steps),
+      cards.flatMap(({ steps }) => this.annotations.withRivals(steps)),
       asEditor,
     );
+    return this;
+  }
+
+  /** Gives the first open card one of its wordings, and checks that, as its button does. */
+  keep(user: string, asEditor: boolean): this {
+    const [card] = this.cards().concat(this.cards("checked"));
+    const { splices = [] } = this.wordings(card).find(({ users }) => users.includes(user)) ?? {};
+    this.seconds++;
+    for (const { from, to, insert } of splices.toReversed()) this.splice(from, to - from, insert);
+    this.annotations.check(this.annotations.keep(card?.steps ?? []), asEditor);
     return this;
   }
 

@@ -15,8 +15,12 @@ export class Screen {
   state: EditorState;
   seconds = 0;
 
-  constructor(user: string, extensionsFor: (story: Story) => Extension = () => []) {
-    const [{ replica }, author] = [this, Author.of(user, "0".repeat(16))];
+  constructor(
+    user: string,
+    extensionsFor: (story: Story) => Extension = () => [],
+    nonce = "0".repeat(16),
+  ) {
+    const [{ replica }, author] = [this, Author.of(user, nonce)];
     const local = {
       replica,
       room: { inserted: Infinity, pieces: Infinity },

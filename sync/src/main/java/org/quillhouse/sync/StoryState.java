@@ -90,7 +90,8 @@ public enum StoryState {
     return spell(new Id(edit.author(), edit.number()));
   }
 
-  private static String spell(Id step) {
+  /// As annotations write an id.
+  public static String spell(Id step) {
     return "%016x:%s:%s".formatted(step.author().nonce(), step.number(), step.author().user());
   }
 

@@ -1,5 +1,7 @@
 package org.quillhouse.node.put;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -9,19 +11,25 @@ import org.quillhouse.node.api.VersionName;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.PutField;
+import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
-/// Makes a [Suggestion]'s change. It takes a turn like a script's write, and does nothing if any
-/// user has made it already. So two acceptances through two nodes insert the words once.
+/// Makes all of a [Suggestion]'s changes. It takes a turn like a script's write, and does nothing
+/// if any user has made it already. So two acceptances through two nodes insert the words once.
 ///
 /// The edit is made on the version that its user saw, so a card opens if it meets another. It is
-/// refused if the passage has changed, in that version or since.
+/// refused if any passage has changed, in that version or since.
 final class Acceptance implements ScriptWrite {
   record Request(@Nullable String suggestion, @Nullable String version) {}
+
+  /// The editor writes no more than this in a part.
+  private static final int MAX_RUN_BYTES = 4_000;
 
   private final String id;
   private final Version version;
@@ -70,13 +78,16 @@ final class Acceptance implements ScriptWrite {
               .flatMap(now::at)
               .orElseThrow(
                   () -> new HttpProblem(409, "That version has edits that are not saved yet."));
-      Splice change = suggestion.placedIn(then).orElseThrow(Acceptance::changed);
+      var accepted =
+          new AcceptedText(
+              suggestion.placedIn(then).orElseThrow(Acceptance::changed), planner.author());
       List<IntFunction<Edit>> lastSteps =
-          suggestion.styles().marksFor(change, then, planner.author());
-      lastSteps.add(this::annotation);
+          SuggestedStyles.marksFor(accepted, then, planner.author());
+      addNotesOfCopies(accepted, lastSteps);
+      lastSteps.add(number -> claim(suggestion, number));
       plan =
           new PlanBuilder(planner.view(history, version), record, planner)
-              .build(List.of(change), lastSteps);
+              .build(accepted.splices(), lastSteps);
     }
     return plan;
   }
@@ -91,16 +102,37 @@ final class Acceptance implements ScriptWrite {
         .toList();
   }
 
-  private Edit annotation(int number) {
-    String body =
-        Json.MAPPER
-            .createObjectNode()
-            .put("comment", "accept")
-            .put("at", 1000 * planner.epochSeconds())
-            .put("thread", id)
-            .put("seen", 0)
-            .toString();
-    return new Edit.Annotation(planner.author(), number, null, false, body);
+  /// By these, comments follow the words that a suggestion moves. The editor checks what they say.
+  private void addNotesOfCopies(AcceptedText accepted, List<IntFunction<Edit>> lastSteps) {
+    for (int index = 0; index < accepted.parts().size(); index++) {
+      int part = index;
+      int stepsBefore = lastSteps.size();
+      JsonNode runs = accepted.parts().get(part).part().runs();
+      if (runs == null || runs.toString().getBytes(UTF_8).length > MAX_RUN_BYTES) {
+        continue;
+      }
+      lastSteps.add(number -> {
+        String first = StoryState.spell(accepted.firstNewCharacterOf(part, number - stepsBefore));
+        return annotation(number, event("copy").put("first", first).set("runs", runs));
+      });
+    }
+  }
+
+  private Edit claim(Suggestion suggestion, int number) {
+    return annotation(
+        number,
+        event("accept").put("thread", suggestion.thread()).put("wording", id).put("seen", 0));
+  }
+
+  private ObjectNode event(String kind) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("comment", kind)
+        .put("at", 1000 * planner.epochSeconds());
+  }
+
+  private Edit annotation(int number, JsonNode body) {
+    return new Edit.Annotation(planner.author(), number, null, false, body.toString());
   }
 
   private static HttpProblem changed() {

@@ -16,74 +16,91 @@ import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.history.History;
 
 /// Checks a claim to have accepted a [Suggestion]. It is true if its author typed exactly the new
-/// words and deleted exactly the old ones, at the suggestion's place. The browser's
+/// words and deleted exactly the old ones, at each part's place, and nothing else. The browser's
 /// `acceptance-proof.ts` has the same rule.
 final class AcceptanceProof {
-  /// The first character of each run that one author typed, and of each that it deleted.
-  private record Touched(List<Id> typed, List<Id> deleted) {}
+  /// A run of characters that one author typed, or deleted.
+  private record Touched(Id first, String text, boolean isTyped) {}
 
   private AcceptanceProof() {}
 
-  /// O(story) if any of them changed the right words, however many did.
+  /// O(story) if any of them changed as many letters as it does, however many did.
   static boolean isMadeByAny(
       List<Author> claimants, Suggestion suggestion, History history, TextSnapshot story) {
-    List<Touched> changes =
-        claimants.stream().flatMap(it -> ifRightWords(it, suggestion, history).stream()).toList();
+    int length =
+        suggestion.parts().stream()
+            .mapToInt(it -> it.change().inserted().length() + it.oldWords().length())
+            .sum();
+    List<List<Touched>> changes =
+        claimants.stream().flatMap(it -> ifOfLength(it, length, history).stream()).toList();
     if (changes.isEmpty()) {
       return false;
     }
-    Stream<Id> touched =
-        changes.stream().flatMap(it -> Stream.concat(it.typed.stream(), it.deleted.stream()));
+    Stream<Id> touched = changes.stream().flatMap(List::stream).map(Touched::first);
     Stream<Id> named =
-        Stream.of(suggestion.first(), suggestion.last(), suggestion.left(), suggestion.right())
+        suggestion.parts().stream()
+            .flatMap(it -> Stream.of(it.first(), it.last(), it.left(), it.right()))
             .filter(Objects::nonNull);
     Map<Id, Long> ranks = ranksOf(Stream.concat(touched, named), story);
-    return changes.stream().anyMatch(it -> isInPassage(it, suggestion, ranks));
+    return changes.stream().anyMatch(it -> makes(it, suggestion, ranks));
   }
 
-  private static Optional<Touched> ifRightWords(
-      Author author, Suggestion suggestion, History history) {
-    var touched = new Touched(new ArrayList<>(), new ArrayList<>());
-    var typed = new StringBuilder();
-    var deleted = new StringBuilder();
-    String newWords = suggestion.change().inserted();
-    String oldWords = suggestion.oldWords();
-    int most = newWords.length() + oldWords.length();
+  /// All that an author did to the text, if that comes to so many UTF-16 units.
+  private static Optional<List<Touched>> ifOfLength(Author author, int length, History history) {
+    var touched = new ArrayList<Touched>();
     int count = history.count(author);
-    for (int step = 0; step < count && typed.length() + deleted.length() <= most; ) {
-      Edit edit = history.firstEditOf(author, step, Math.min(count, step + most + 1));
+    int units = 0;
+    for (int step = 0; step < count && units <= length; ) {
+      Edit edit = history.firstEditOf(author, step, Math.min(count, step + length + 1));
       if (edit instanceof Edit.Insert insert) {
-        touched.typed.add(new Id(author, step));
-        typed.append(insert.text());
+        touched.add(new Touched(new Id(author, step), insert.text(), true));
+        units += insert.text().length();
       } else if (edit instanceof Edit.Delete delete) {
         IdRange target = delete.target();
-        touched.deleted.add(new Id(target.author(), target.from()));
+        var deleted = new StringBuilder();
         for (Edit old : history.editsOf(target.author(), target.from(), target.to())) {
           deleted.append(((Edit.Insert) old).text());
         }
+        touched.add(new Touched(new Id(target.author(), target.from()), deleted.toString(), false));
+        units += deleted.length();
       }
       step = edit.end();
     }
-    return Optional.of(touched)
-        .filter(_ -> newWords.contentEquals(typed) && oldWords.contentEquals(deleted));
+    return units == length ? Optional.of(touched) : Optional.empty();
+  }
+
+  /// Each run counts for the first part that has it. The lengths agree, so none can be left over.
+  private static boolean makes(List<Touched> change, Suggestion suggestion, Map<Id, Long> ranks) {
+    var left = new ArrayList<>(change);
+    for (SuggestedPart part : suggestion.parts()) {
+      var typed = new StringBuilder();
+      var deleted = new StringBuilder();
+      for (Touched run : left) {
+        if (isInPassage(run, part, ranks)) {
+          (run.isTyped ? typed : deleted).append(run.text);
+        }
+      }
+      left.removeIf(it -> isInPassage(it, part, ranks));
+      if (!part.change().inserted().contentEquals(typed)
+          || !part.oldWords().contentEquals(deleted)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /// New words may lie beyond an end of the passage if the change reaches that end.
-  private static boolean isInPassage(Touched touched, Suggestion suggestion, Map<Id, Long> ranks) {
-    long first = ranks.getOrDefault(suggestion.first(), Long.MAX_VALUE);
-    long last = ranks.getOrDefault(suggestion.last(), -1L);
-    first = Math.max(first, ranks.getOrDefault(suggestion.left(), -1L) + 1);
-    last = Math.min(last, ranks.getOrDefault(suggestion.right(), Long.MAX_VALUE) - 1);
-    long from = suggestion.change().at() == 0 ? 0 : first;
-    long to = suggestion.reachesEnd() ? Long.MAX_VALUE : last;
-    return areBetween(first, last, touched.deleted, ranks)
-        && areBetween(from, to, touched.typed, ranks);
-  }
-
-  private static boolean areBetween(long first, long last, List<Id> ids, Map<Id, Long> ranks) {
-    return ids.stream()
-        .mapToLong(it -> ranks.getOrDefault(it, -1L))
-        .allMatch(rank -> first <= rank && rank <= last);
+  private static boolean isInPassage(Touched run, SuggestedPart part, Map<Id, Long> ranks) {
+    long rank = ranks.getOrDefault(run.first, -1L);
+    boolean isAfterStart =
+        rank >= ranks.getOrDefault(part.first(), Long.MAX_VALUE)
+            || (run.isTyped && part.change().at() == 0);
+    boolean isBeforeEnd =
+        rank <= ranks.getOrDefault(part.last(), -1L) || (run.isTyped && part.reachesEnd());
+    return isAfterStart
+        && isBeforeEnd
+        && rank > ranks.getOrDefault(part.left(), -1L)
+        && rank < ranks.getOrDefault(part.right(), Long.MAX_VALUE);
   }
 
   /// How many characters of the body, deleted or not, come before each of these.

@@ -15,8 +15,8 @@ import org.quillhouse.text.format.Span;
 import org.quillhouse.text.format.Style;
 import tools.jackson.databind.JsonNode;
 
-/// The formatting that a [Suggestion]'s keys would have given. The editor works it out, by the rule
-/// that it has for typing.
+/// The formatting that a [SuggestedPart]'s keys would have given. The editor works it out, by the
+/// rule that it has for typing.
 ///
 /// @param spans the inline styles of the new words, counted from their start. If null, they get
 ///   those of all the old words, or a raised 6 would become a plain 7.
@@ -47,13 +47,31 @@ record SuggestedStyles(@Nullable List<Span> spans, List<String> paragraphs) {
             .toList());
   }
 
-  /// The marks that give this formatting, as the steps that follow those of `change`. O(story).
-  List<IntFunction<Edit>> marksFor(Splice change, TextSnapshot story, Author author) {
+  /// The marks that give each part its formatting, as the steps that follow the change. O(story).
+  static List<IntFunction<Edit>> marksFor(
+      AcceptedText accepted, TextSnapshot story, Author author) {
     var restyles = new ArrayList<Restyle>();
-    if (spans != null || !paragraphs.isEmpty() || !FormattedText.marksIn(story).isEmpty()) {
+    List<SuggestedPart.Placed> parts = accepted.parts();
+    boolean hasStyles =
+        parts.stream()
+            .map(it -> it.part().styles())
+            .anyMatch(it -> it.spans != null || !it.paragraphs.isEmpty());
+    if (hasStyles || !FormattedText.marksIn(story).isEmpty()) {
       FormattedText old = FormattedText.of(story);
-      restyles.addAll(ofWords(change, old, story));
-      restyles.addAll(ofParagraphs(change, old.text()));
+      String text = accepted.madeOf(old.text());
+      List<Style> inUse =
+          FormattedText.marksIn(story).stream()
+              .flatMap(it -> Mark.parse(it.value()).stream())
+              .map(Mark::style)
+              .filter(style -> !style.isOfParagraphs())
+              .distinct()
+              .toList();
+      for (int part = 0; part < parts.size(); part++) {
+        SuggestedStyles styles = parts.get(part).part().styles();
+        int start = accepted.startOf(part);
+        restyles.addAll(styles.ofWords(parts.get(part).change(), start, old, inUse));
+        restyles.addAll(styles.ofParagraphs(parts.get(part).change(), start, text));
+      }
       restyles.removeIf(it -> it.from >= it.to);
     }
     var steps = new ArrayList<IntFunction<Edit>>();
@@ -61,22 +79,16 @@ record SuggestedStyles(@Nullable List<Span> spans, List<String> paragraphs) {
       return steps;
     }
     int[] ends = restyles.stream().flatMapToInt(it -> IntStream.of(it.from, it.to - 1)).toArray();
-    int length = change.insertedLength();
-    var oldIds =
-        story.charactersAt(
-            IntStream.of(ends)
-                .map(at -> at < change.at() ? at : at - length + change.deleted())
-                .toArray());
+    var oldIds = story.charactersAt(IntStream.of(ends).map(accepted::oldPositionOf).toArray());
     for (Restyle restyle : restyles) {
       int index = steps.size();
       steps.add(number -> {
         IntFunction<Id> idOf =
-            end -> {
-              int offset = ends[end] - change.at();
-              return 0 <= offset && offset < length
-                  ? new Id(author, number - index - length + offset)
-                  : oldIds.get(end).orElseThrow();
-            };
+            end ->
+                accepted
+                    .newCharacterAt(ends[end], number - index)
+                    .or(() -> oldIds.get(end))
+                    .orElseThrow();
         Id first = idOf.apply(2 * index);
         Id last = idOf.apply(2 * index + 1);
         String mark = new Mark(restyle.style, restyle.value, first, last, false, null).spelled();
@@ -87,35 +99,30 @@ record SuggestedStyles(@Nullable List<Span> spans, List<String> paragraphs) {
   }
 
   /// A neighbour's mark may grow over the new words, so each style in use is first taken off.
-  private List<Restyle> ofWords(Splice change, FormattedText old, TextSnapshot story) {
-    int start = change.at();
+  private List<Restyle> ofWords(Splice change, int start, FormattedText old, List<Style> inUse) {
     int end = start + change.insertedLength();
     var restyles = new ArrayList<Restyle>();
-    FormattedText.marksIn(story).stream()
-        .flatMap(it -> Mark.parse(it.value()).stream())
-        .map(Mark::style)
-        .filter(style -> !style.isOfParagraphs())
-        .distinct()
-        .filter(_ -> spans != null || change.deleted() > 0)
-        .forEach(style -> restyles.add(new Restyle(start, end, style, null)));
+    if (spans != null || change.deleted() > 0) {
+      inUse.forEach(style -> restyles.add(new Restyle(start, end, style, null)));
+    }
     for (Span span : spans == null ? old.spans() : spans) {
       if (spans != null) {
         restyles.add(
             new Restyle(start + span.from(), start + span.to(), span.style(), span.value()));
-      } else if (change.deleted() > 0 && span.from() <= start && change.end() <= span.to()) {
+      } else if (change.deleted() > 0 && span.from() <= change.at() && change.end() <= span.to()) {
         restyles.add(new Restyle(start, end, span.style(), span.value()));
       }
     }
     return restyles;
   }
 
-  private List<Restyle> ofParagraphs(Splice change, String text) {
-    int start = text.offsetByCodePoints(0, change.at());
-    int end = text.offsetByCodePoints(start, change.deleted());
+  /// @param text the story's after the change, in which the new words begin at `position`
+  private List<Restyle> ofParagraphs(Splice change, int position, String text) {
+    int start = text.offsetByCodePoints(0, position);
     int lineStart = text.lastIndexOf('\n', start - 1) + 1;
-    int lineEnd = text.indexOf('\n', end);
-    String after = text.substring(end, lineEnd < 0 ? text.length() : lineEnd);
-    String[] lines = (text.substring(lineStart, start) + change.inserted() + after).split("\n", -1);
+    int lineEnd = text.indexOf('\n', start + change.inserted().length());
+    String[] lines =
+        text.substring(lineStart, lineEnd < 0 ? text.length() : lineEnd).split("\n", -1);
     var restyles = new ArrayList<Restyle>();
     int from = text.codePointCount(0, lineStart);
     for (int line = 0; line < Math.min(lines.length, paragraphs.size()); line++) {

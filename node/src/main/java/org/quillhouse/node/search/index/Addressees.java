@@ -21,6 +21,8 @@ import tools.jackson.databind.JsonNode;
 /// order, and more than once.
 final class Addressees {
   private static final String COMMENT = "{\"comment\":";
+  private static final String PART = COMMENT + "\"part\"";
+  private static final String COPY = COMMENT + "\"copy\"";
 
   private static final int MAX_COMMENTS = 10_000;
   private static final int MAX_USERS = 10_000;
@@ -35,8 +37,28 @@ final class Addressees {
     /// By their ids. The first has the thread's.
     final Map<String, Comment> comments = new HashMap<>();
 
-    int resolvedWithReplies = -1;
+    /// By the id of the wording that was resolved, which for a comment is the thread's. An
+    /// acceptance counts as having seen all replies.
+    final Map<String, Integer> resolvedWithReplies = new HashMap<>();
+
+    /// A suggestion's latest, or else the thread's id.
+    String wording;
+
+    long revision;
+    boolean isEmpty;
     boolean isSuggestion;
+
+    Conversation(String id) {
+      wording = id;
+    }
+
+    boolean isOpen() {
+      boolean isSettled =
+          isEmpty && (comments.size() <= 1 || resolvedWithReplies.containsValue(Integer.MAX_VALUE));
+      return !comments.isEmpty()
+          && !isSettled
+          && resolvedWithReplies.getOrDefault(wording, -1) < comments.size() - 1;
+    }
   }
 
   private final Map<String, Conversation> threads = new HashMap<>();
@@ -46,6 +68,8 @@ final class Addressees {
   void add(Edit edit) {
     if (edit instanceof Edit.Annotation annotation
         && annotation.body().startsWith(COMMENT)
+        && !annotation.body().startsWith(PART)
+        && !annotation.body().startsWith(COPY)
         && comments++ < MAX_COMMENTS) {
       try {
         addComment(annotation, Json.MAPPER.readTree(annotation.body()));
@@ -67,7 +91,7 @@ final class Addressees {
         .limit(MAX_USERS)
         .forEach(users::add);
     for (Conversation thread : threads.values()) {
-      if (thread.resolvedWithReplies < thread.comments.size() - 1 && users.size() < MAX_USERS) {
+      if (thread.isOpen() && users.size() < MAX_USERS) {
         String last =
             Collections.max(
                     thread.comments.values(),
@@ -75,9 +99,7 @@ final class Addressees {
                 .writer;
         thread.comments.values().stream()
             .flatMap(it -> Stream.concat(Stream.of(List.of(it.writer)), it.mentioned.stream()))
-            .filter(names ->
-                names.stream().map(DeskFields::folded).noneMatch(DeskFields.folded(last)::equals))
-            .flatMap(List::stream)
+            .flatMap(names -> unanswered(names, last).stream())
             .limit(MAX_USERS)
             .forEach(users::add);
       }
@@ -85,16 +107,33 @@ final class Addressees {
     return users;
   }
 
+  /// Of the names that one mention may mean, the shortest first, those that `last` has not answered
+  /// for. If it may mean `last`, it means no shorter name, but it may still mean a longer one.
+  private static List<String> unanswered(List<String> names, String last) {
+    int own = names.stream().map(DeskFields::folded).toList().lastIndexOf(DeskFields.folded(last));
+    return names.subList(own + 1, names.size());
+  }
+
   private void addComment(Edit.Annotation annotation, JsonNode json) {
     String id = StoryState.idOf(annotation);
     String threadId = textOf(json, "thread", id);
-    Conversation thread = threads.computeIfAbsent(threadId, _ -> new Conversation());
+    boolean isKnown = threads.containsKey(threadId);
+    Conversation thread = threads.computeIfAbsent(threadId, Conversation::new);
     String kind = textOf(json, "comment", "");
-    if (kind.equals("accept")) {
-      thread.resolvedWithReplies = Integer.MAX_VALUE;
-    } else if (kind.equals("resolve")) {
-      thread.resolvedWithReplies =
-          Math.max(thread.resolvedWithReplies, json.path("seen").intValue(0));
+    // The comment that began it may have been forgotten. Its id ends with its writer.
+    String starter = threadId.replaceFirst("^[^:]*:[^:]*:", "");
+    if (kind.equals("accept") || kind.equals("resolve")) {
+      int seen = kind.equals("accept") ? Integer.MAX_VALUE : json.path("seen").intValue(0);
+      thread.resolvedWithReplies.merge(textOf(json, "wording", threadId), seen, Math::max);
+    } else if (kind.equals("wording")) {
+      // Each suggested key writes one, which must not fill the limit.
+      comments -= isKnown ? 1 : 0;
+      long revision = json.path("revision").longValue(0);
+      if (annotation.author().user().equals(starter) && revision >= thread.revision) {
+        thread.wording = id;
+        thread.revision = revision;
+        thread.isEmpty = json.path("parts").isEmpty();
+      }
     } else {
       List<List<String>> mentioned =
           mentions < MAX_MENTIONS ? Mentions.in(textOf(json, "text", "")) : List.of();
@@ -106,14 +145,13 @@ final class Addressees {
               json.has("thread") ? json.path("seen").intValue(0) : -1,
               json.path("at").longValue(0),
               mentioned));
-      // The comment that began it may have been forgotten. Its id ends with its writer.
-      String starter = threadId.replaceFirst("^[^:]*:[^:]*:", "");
       thread.comments.putIfAbsent(threadId, new Comment(starter, -1, 0, List.of()));
       thread.isSuggestion |= id.equals(threadId) && json.has("from");
     }
-    // Each suggested key withdraws one suggestion and makes the next, which must not fill the
-    // limit.
-    if (thread.isSuggestion && thread.resolvedWithReplies == 0 && thread.comments.size() == 1) {
+    // Until release 0.3, each suggested key withdrew one suggestion and made the next.
+    if (thread.isSuggestion
+        && thread.resolvedWithReplies.getOrDefault(threadId, -1) == 0
+        && thread.comments.size() == 1) {
       threads.remove(threadId);
       comments -= 2;
     }

@@ -25,7 +25,10 @@ final class AddresseesTest {
             "ben", "ben,", "ben, not", "ben, not x@cy.example", "ben, not x@cy.example.");
 
     comment("ben", "'comment':'reply','text':'Done','thread':'" + thread + "'");
-    assertThat(addressees.users(List.of())).containsExactly("ana");
+    assertThat(addressees.users(List.of()))
+        .as("only a user with a longer name could still be meant")
+        .containsExactlyInAnyOrder(
+            "ana", "ben,", "ben, not", "ben, not x@cy.example", "ben, not x@cy.example.");
 
     comment("ana", "'comment':'resolve','seen':1,'thread':'" + thread + "'");
     comment("mallory", "'comment':null,'thread':null,'text':null");
@@ -50,6 +53,46 @@ final class AddresseesTest {
     comment("rui", "'comment':'reply','text':'Done','thread':'" + thread + "'");
 
     assertThat(addressees.users(List.of())).containsExactly("ana");
+  }
+
+  @Test
+  void ruiCanMentionRuiCosta() {
+    comment("rui", "'comment':'start','text':'@Rui Costa'");
+
+    assertThat(addressees.users(List.of())).containsExactly("Rui Costa");
+  }
+
+  @Test
+  void aReplyByRuiDoesNotAnswerForRuiCostaButOneByRuiCostaDoesForBoth() {
+    String thread = comment("ana", "'comment':'start','text':'@Rui Costa'");
+
+    comment("rui", "'comment':'reply','seen':0,'text':'Not me','thread':'" + thread + "'");
+    assertThat(addressees.users(List.of())).containsExactlyInAnyOrder("ana", "Rui Costa");
+
+    comment("Rui Costa", "'comment':'reply','seen':1,'text':'Done','thread':'" + thread + "'");
+    comment("ana", "'comment':'resolve','seen':2,'thread':'" + thread + "'");
+    String other = comment("ana", "'comment':'start','text':'@Rui Costa'");
+    comment("Rui Costa", "'comment':'reply','seen':0,'text':'Done','thread':'" + other + "'");
+    assertThat(addressees.users(List.of())).containsExactly("ana");
+  }
+
+  @Test
+  void aRewordedSuggestionKeepsItsReplyUntilItsLatestWordingIsAnswered() {
+    String thread = comment("ana", "'comment':'wording','parts':['p'],'revision':0");
+    String inThread = "'thread':'" + thread + "'";
+    String latest = thread;
+    for (int key = 1; key < 12_000; key++) {
+      comment("ana", "'comment':'part','text':'@13','from':0,'to':2");
+      latest =
+          comment("ana", "'comment':'wording','parts':['p'],'revision':" + key + "," + inThread);
+    }
+
+    comment("ben", "'comment':'reply','seen':0,'text':'Why?'," + inThread);
+    comment("ben", "'comment':'resolve','seen':1,'wording':'" + thread + "'," + inThread);
+    assertThat(addressees.users(List.of())).containsExactly("ana");
+
+    comment("ben", "'comment':'accept','seen':0,'wording':'" + latest + "'," + inThread);
+    assertThat(addressees.users(List.of())).isEmpty();
   }
 
   @Test
