@@ -576,9 +576,8 @@ test.each([
   await ben.shows("Warning of aつな today");
 
   await ben.caretAfter(after);
-  await ben.type("c");
+  await ana.receives("c", () => ben.type("c"));
   await ben.says("Saved");
-  await ana.page.waitForTimeout(300);
   await compose("つなみ");
   await keyboard.send("Input.insertText", { text: "津波" });
 

@@ -585,9 +585,8 @@ test("on Android, Backspace is not lost if a colleague's key comes in its frame"
   });
 
   await ana.press("Backspace");
-  await ben.type("S");
+  await ana.receives("S", () => ben.type("S"));
   await expect.poll(() => savedText()).toContain("STop");
-  await ana.page.waitForTimeout(300);
   await frames.evaluate((frames) => frames.resume());
 
   await agreeOn("STop\nMarkets fell", ana, ben);
@@ -959,9 +958,7 @@ describe.each([
 
   test("does not write over a colleague's word before it", async () => {
     const [ana, ben] = await halfway();
-    await addNot(ben);
-    await expect.poll(() => savedText()).toContain("not");
-    await ana.page.waitForTimeout(300);
+    await ana.receives("not", () => addNot(ben));
 
     await finish(ana, "guilty");
 
@@ -975,9 +972,8 @@ describe.each([
     await ben.press("ControlOrMeta+Home");
     await ben.paste(opening);
     await addNot(ben);
-    ben.proxy.mend();
+    await ana.receives("not", async () => ben.proxy.mend());
     await expect.poll(() => ana.text()).toContain(opening);
-    await ana.page.waitForTimeout(300);
 
     await finish(ana, "guilty");
 

@@ -1,6 +1,7 @@
 import { readFileSync } from "node:fs";
-import type { CDPSession, Locator, Page } from "playwright-core";
+import type { CDPSession, Locator, Page, WebSocket } from "playwright-core";
 import { expect } from "vitest";
+import { ReplyTag } from "../../../src/laptop/protocol/reply";
 
 /** What the top bar says of a live story with nothing to save, whether or not it is blank. */
 export const UP_TO_DATE = /^(Saved|Nothing written)$/;
@@ -12,12 +13,14 @@ export class Tab {
   readonly editor: Locator;
   readonly headline: Locator;
   readonly note: Locator;
+  readonly #sockets: WebSocket[] = [];
   #keyboard: CDPSession | undefined;
 
   constructor(readonly page: Page) {
     this.editor = page.getByRole("textbox", { name: "Story text" });
     this.headline = page.getByRole("textbox", { name: "Headline" });
     this.note = page.getByRole("textbox", { name: "Note to editors" });
+    page.on("websocket", (socket) => this.#sockets.push(socket));
   }
 
   button(name: string | RegExp): Locator {
@@ -40,6 +43,22 @@ export class Tab {
   /** Takes a second over the screen. What has only just arrived cannot be chosen for deleting. */
   async read(): Promise<void> {
     await this.page.waitForTimeout(1_100);
+  }
+
+  /** Waits until the words that a colleague `writes` have reached this page, shown or held back. */
+  async receives(words: string, writes: () => Promise<void>): Promise<void> {
+    let hasArrived = false;
+    const listen = (socket: WebSocket) =>
+      socket.on("framereceived", ({ payload }) => {
+        // A batch as small as a test's is not packed, so its text can be read as it is.
+        hasArrived ||= payload[0] === ReplyTag.EDITS && payload.includes(words);
+      });
+    this.#sockets.forEach(listen);
+    this.page.on("websocket", listen);
+    await writes();
+    await expect.poll(() => hasArrived, { message: `the arrival of ${words}` }).toBe(true);
+    // The page takes the message in a task of its own, and applies it in the next.
+    await this.page.evaluate(() => new Promise((next) => setTimeout(() => setTimeout(next))));
   }
 
   async says(state: string | RegExp): Promise<void> {
