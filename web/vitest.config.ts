@@ -4,6 +4,8 @@ import { defineConfig } from "vitest/config";
 process.env.SEED ??= "1";
 console.log(`SEED=${process.env.SEED}`);
 const setupFiles = ["test/seed.ts"];
+// What `./quillhouse test core` leaves out. Vitest's own --exclude does not reach a project.
+const slowFiles = process.env.SLOW_FILES?.split(" ").map((name) => `**/${name}.test.ts`) ?? [];
 
 export default defineConfig({
   test: {
@@ -13,7 +15,7 @@ export default defineConfig({
           name: "unit",
           setupFiles,
           include: ["test/**/*.test.ts"],
-          exclude: ["test/browser/**", "**/with-java/**"],
+          exclude: ["test/browser/**", "**/with-java/**", ...slowFiles],
           testTimeout: 120_000,
           expect: { poll: { timeout: 20_000 } },
         },
