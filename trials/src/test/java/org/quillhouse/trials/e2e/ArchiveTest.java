@@ -286,6 +286,15 @@ class ArchiveTest {
           SignOffFixture.awaitSaved(story);
         }
       }
+      // Two homes can save a paste. One that lacked it would keep the shard from coming into sync,
+      // which is the open bug that UnloadableAfterRestartTest shows.
+      for (Node home : cluster.nodes()) {
+        eventually(() -> {
+          String copy = cluster.localText(home, "results").body();
+          assertThat(copy.codePoints().count()).isEqualTo(18_000_012);
+          assertThat(cluster.metric(home, "quillhouse_unwritten_bytes")).isZero();
+        });
+      }
       cluster.kill(cluster.nodes());
       cluster.nodes().forEach(node -> cluster.start(node, List.of("-Xmx80m")));
       cluster.awaitReady();
