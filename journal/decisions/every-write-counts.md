@@ -21,7 +21,7 @@ The guesses were a watch for the node's own stalls, a test of whether a list onl
 `WriteOracle` came first. It runs the shipped code for 28 requests by two users, one call to the cluster at a time. One call in 25 fails, and what it wrote is saved at any later time.
 Requests name old tags, have none, change nothing, or repeat earlier ones byte for byte. It then searches for one order of all requests that explains every answer, by a model of 50 lines that never looks inside a tag.
 
-| Seeds that fit no order | 0.3.0's rules, of 1,000 | Now, of 300 |
+| Seeds that fit no order | 0.3.0's rules, of 1,000 | Now, of 5,000 |
 | --- | --: | --: |
 | A text, by PUT and PATCH | 523 | 0 |
 | A field | 951 | 0 |
