@@ -42,4 +42,4 @@ A laptop that continues its run with no new stamp, just where a colleague has ad
 `remade-once.test.ts` covers the other case, in 3,000 histories with two tabs.
 
 No format changes. A Java laptop does not compact its file while a remake's first step is unanswered, since only the uncompacted file says that it is a remake.
-A remake that 0.3.0 typed under a random author cannot be recognised.
+A remake that 0.3.0 typed under a random author cannot be recognised, and 0.3.0 would take an unsaved typed remake in a newer folder for a copy.

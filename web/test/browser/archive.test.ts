@@ -45,6 +45,22 @@ test("when a story is archived, its readers go on in the next, and unsent edits 
   await ben.shows("LISBON: The jury is out.");
 });
 
+test("the story list erases this laptop's copy of a story that has been archived", async () => {
+  const ana = await arrive("ana");
+  await ana.type("The source is Vera.");
+  await ana.says("Saved");
+  const firstLook = ana.page.waitForResponse(`**/${story}/access`);
+  await ana.page.goto(`${cluster.node(0).url}/?view=laptop`);
+  await firstLook;
+  const row = ana.page.locator(`.stories a[href$="${story}"]`);
+  await row.waitFor();
+
+  archive();
+  await Promise.all([ana.page.waitForResponse(`**/${story}/access`), ana.page.reload()]);
+
+  await row.waitFor({ state: "detached" });
+});
+
 test("a copy from before a restore is not erased because the story has been archived", async () => {
   const ana = await arrive("ana");
   await ana.type("The jury is out.");

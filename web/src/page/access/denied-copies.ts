@@ -1,4 +1,4 @@
-/** Finds the copies that a node would deny to their user. The laptop erases one when that is opened. */
+/** Finds the copies that a node would deny to their user, as restricted or archived, and has them erased. */
 import type { Laptop } from "../../laptop";
 import { askCluster } from "../api";
 
@@ -33,14 +33,17 @@ export async function eraseDeniedCopies(
     if (unsaved > 0 || !isSuspect(id)) continue;
     await new Promise((wake) => setTimeout(wake, BETWEEN_STORIES_MILLIS));
     // Asking costs a node far less than opening. But only the answer to an open may erase.
-    const { status } = await askCluster(`/api/stories/${id}/access`, { signal: ended });
-    if (status !== 404) continue;
+    const answer = await askCluster(`/api/stories/${id}/access`, { signal: ended });
+    if (answer.ok ? !(await answer.json()).archived : answer.status !== 404) continue;
     const story = await laptop.open(id);
     await new Promise<void>((resolve) => {
-      const check = () => (story.denial || story.live || story.isBlank) && resolve();
+      const check = () =>
+        (story.denial || story.archived || story.live || story.isBlank) && resolve();
       story.onStatus(check);
       check();
     });
+    // A copy from before a restore may have words that the archived story lost.
+    if (story.archived?.readable === false && !story.isUnchecked) await story.eraseIfSaved();
     story.close();
   }
 }

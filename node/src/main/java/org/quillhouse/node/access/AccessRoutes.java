@@ -25,6 +25,7 @@ import org.quillhouse.sync.Names;
 import org.quillhouse.sync.PrivateIds;
 import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessList;
+import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.access.UserAction;
@@ -58,7 +59,8 @@ public final class AccessRoutes implements Feature {
       boolean restricted,
       Map<String, AccessLevel> users,
       Map<String, AccessLevel> groups,
-      AccessLevel yours) {}
+      AccessLevel yours,
+      boolean archived) {}
 
   private final CoreLoop core;
   private final StoryReads reads;
@@ -184,12 +186,15 @@ public final class AccessRoutes implements Feature {
 
   private static ApiResponse view(ApiRequest request, StoryAccess access) {
     AccessList shown = shownList(request, access);
+    var pass = Objects.requireNonNull(request.pass());
     return ApiResponse.json(
             new View(
                 access.isRestricted(),
                 shown.users(),
                 shown.groups(),
-                access.levelOf(Objects.requireNonNull(request.pass()))))
+                access.levelOf(pass),
+                request.policy().decide(pass, UserAction.FIND, request.name("story"))
+                    instanceof AccessPolicy.Archived))
         .with("ETag", ListWrite.tagOf(access));
   }
 
