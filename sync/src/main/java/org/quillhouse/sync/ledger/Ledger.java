@@ -119,6 +119,13 @@ public final class Ledger {
         LedgerLine.offer(openSlot, new Bid(0, nonce), nonce, value), LedgerLine.choice(nonce));
   }
 
+  /// The statements that put `filler` in the open slot if that has an offer, or else none. After a
+  /// loss no append may adopt such an offer, since what outbid it may be what was lost. Each caller
+  /// must save these before it appends, and two that have read the same offers make one entry.
+  public List<String> statementsToVoidOffers(String filler) {
+    return highestOffer().map(it -> statementsToAdd(filler, ~it.name())).orElse(List.of());
+  }
+
   Slot openSlot() {
     return openSlot;
   }

@@ -240,6 +240,34 @@ class WireAfterLossTest {
     assertThat(wire.dropped).extracting(SignOffRecord::uri).containsExactly(first.uri());
   }
 
+  /// The surviving disk has the update's offer to the ledger, and nothing of the hold that outbid
+  /// it.
+  @Test
+  void aRebuildDoesNotTakeUpAnOfferThatHadLostItsRace() {
+    SignOffSummary first = wire.sign(wire.release("toll"));
+    Ask update = wire.next(UPDATE, first);
+    String ledger = SignOffs.storedAs("toll");
+    var lostStatements = new ArrayList<Edit.SignOff>();
+    Runnable rival =
+        () -> {
+          int known = wire.node().read(ledger).size();
+          wire.sign(wire.next(SignOffKind.HOLD, first));
+          wire.node().read(ledger).stream().skip(known).forEach(lostStatements::add);
+        };
+    assertThat(wire.node().beforeWrite(2, rival::run).dyingAtWrite(3).statusOf(update))
+        .isEqualTo(503);
+    var disk = new ArrayList<>(wire.node().read(ledger));
+    disk.removeAll(lostStatements);
+    var log = wire.snapshot();
+    assertThat(wire.node().statusOf(update)).isEqualTo(422);
+    log.put(ledger, disk);
+
+    goBackTo(log, false);
+
+    assertThat(wire.signOffsOf("toll").ids()).doesNotContain(update.id());
+    assertThat(customer.idsAt(NOON)).doesNotContain(update.id());
+  }
+
   @Test
   void aStopOfAnItemWithNoKnownWordsIsHeardButSetsNoStateOfItsStory() {
     SignOffSummary first = wire.sign(wire.release("toll"));

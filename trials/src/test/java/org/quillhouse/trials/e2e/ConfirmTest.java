@@ -46,7 +46,7 @@ final class ConfirmTest {
       fresh.awaitReady();
       eve = userOf(fresh, "eve", "editor");
       var plain = userOf(fresh, "plain", "wire");
-      Process deliverer = DeliveryTest.delivererOf(fresh);
+      Process deliverer = PushReceiver.delivererOf(fresh);
       try {
         JsonNode first = plain.json("/wire");
         assertThat(first.get("items")).isEmpty();

@@ -232,7 +232,7 @@ final class DamagedBackupTest {
         ApiUser.command(fresh, set);
         fresh.confirm();
 
-        Process deliverer = DeliveryTest.delivererOf(fresh);
+        Process deliverer = PushReceiver.delivererOf(fresh);
         try {
           Eventually.eventually(() -> assertThat(herald.ids()).contains(kill));
         } finally {
@@ -251,7 +251,7 @@ final class DamagedBackupTest {
       ApiUser.command(cluster, "customer", "set", "herald", "--push", receiver.url());
       root.json("PUT", "/stories/toll/text", "Forty dead.");
       root.sign("toll", "release", null);
-      Process deliverer = DeliveryTest.delivererOf(cluster);
+      Process deliverer = PushReceiver.delivererOf(cluster);
       try {
         Eventually.eventually(
             () -> assertThat(root.json("/delivery/progress").toString()).contains("herald"));
@@ -363,7 +363,7 @@ final class DamagedBackupTest {
   }
 
   private static void whileDelivering(LocalCluster cluster, Runnable steps) {
-    Process deliverer = DeliveryTest.delivererOf(cluster);
+    Process deliverer = PushReceiver.delivererOf(cluster);
     try {
       steps.run();
     } finally {

@@ -338,15 +338,7 @@ class DeliveryTest {
   }
 
   private static Process deliverer() {
-    return delivererOf(cluster);
-  }
-
-  static Process delivererOf(LocalCluster cluster) {
-    return Launcher.start(
-        Launcher.quillhouse(
-                List.of(Launcher.QUICK_START),
-                List.of("deliver", "--dir", cluster.dir().toString()))
-            .redirectError(ProcessBuilder.Redirect.DISCARD));
+    return PushReceiver.delivererOf(cluster);
   }
 
   private static ApiUser user(String name, String role, String node) {

@@ -44,7 +44,7 @@ final class DeliveryWithoutATripleTest {
       cluster.start(node);
       String words = eve.sign(story, "release", null);
       String kill = eve.sign(story, "kill", first);
-      deliverers.add(DeliveryTest.delivererOf(cluster));
+      deliverers.add(PushReceiver.delivererOf(cluster));
 
       eventually(() -> assertThat(listedTo(times)).containsOnly(kill));
       eventually(() -> assertThat(pushed).containsOnly(kill));

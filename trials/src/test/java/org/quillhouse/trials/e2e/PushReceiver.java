@@ -4,8 +4,11 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
 
 /// A customer's server that takes every push.
 ///
@@ -26,6 +29,15 @@ record PushReceiver(HttpServer server, Set<String> ids) implements AutoCloseable
             });
     server.start();
     return new PushReceiver(server, ids);
+  }
+
+  /// Starts `quillhouse deliver`.
+  static Process delivererOf(LocalCluster cluster) {
+    return Launcher.start(
+        Launcher.quillhouse(
+                List.of(Launcher.QUICK_START),
+                List.of("deliver", "--dir", cluster.dir().toString()))
+            .redirectError(ProcessBuilder.Redirect.DISCARD));
   }
 
   String url() {

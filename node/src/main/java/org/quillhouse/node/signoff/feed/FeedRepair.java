@@ -18,9 +18,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.node.signoff.item.WireEntry;
 import org.quillhouse.node.signoff.item.WireRules;
+import org.quillhouse.sync.ledger.Ledger;
 import org.quillhouse.text.edit.Edit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,8 +33,9 @@ import org.slf4j.LoggerFactory;
 ///
 /// 1. Each volume that has a later one is filled, since readers and writers stop at the first that
 ///    is not full.
-/// 2. Each ledger gets back the verdicts that the log has copies of, and then decides on the log's
-///    other requests, as [WireRules] says of those whose verdicts may be lost.
+/// 2. Each ledger drops any verdict that was only offered, and gets back the verdicts that the log
+///    has copies of, and then decides on the log's other requests, as [WireRules] says of those
+///    whose verdicts may be lost.
 /// 3. Each sign-off that the log or the schedule lacks is filed again.
 /// 4. Words that have waited since before a loss are kept in, and a hold or a kill that has met
 ///    another branch of its item is repeated.
@@ -138,7 +142,11 @@ public final class FeedRepair {
     try (var stories = new ReadAhead(all.iterator(), loader)) {
       while (stories.hasNext()) {
         ReadAhead.Read read = stories.next();
-        read.edits().ifPresentOrElse(it -> take(read.story(), it), () -> leftOut.add(read.story()));
+        if (read.edits().isPresent()) {
+          take(read.story(), read.edits().get());
+        } else {
+          leftOut.add(read.story());
+        }
       }
     }
     LOG.info("Checking them against the feed");
@@ -158,8 +166,14 @@ public final class FeedRepair {
         && FeedLine.requestsIn(entries).stream().allMatch(it -> it.takenAt().isBefore(safely));
   }
 
-  private void take(String stored, List<Edit.SignOff> edits) {
-    SignOffs signOffs = SignOffs.in(stored, edits);
+  private void take(String stored, List<Edit.SignOff> edits)
+      throws InterruptedException, CoreBusyException {
+    var ledger = new Ledger(edits.stream().map(Edit.SignOff::statement).toList());
+    var signOffs = new SignOffs(SignOffs.storyOf(stored), ledger);
+    List<String> voiding = ledger.statementsToVoidOffers(WireEntry.Gap.FILLER.encode());
+    if (!voiding.isEmpty() && store.lastLossOf(signOffs.story()).rebuild() != Rebuilds.NONE) {
+      store.enterAll(stored, voiding);
+    }
     decided.addAllIn(signOffs);
     signOffs.ids().forEach(id -> unfiled.put(DecidedRequests.shortened(id), signOffs.story()));
     var rules = new WireRules(store.lastLossOf(signOffs.story()), clock.instant());

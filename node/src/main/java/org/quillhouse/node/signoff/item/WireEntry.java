@@ -79,7 +79,10 @@ public sealed interface WireEntry {
 
   /// Says that a loss may have taken sign-offs of an item, so customers may have had it although
   /// none that is left went out.
-  record Gap(String item) implements WireEntry {}
+  record Gap(String item) implements WireEntry {
+    /// Names no item, and so only fills a place in the ledger.
+    public static final Gap FILLER = new Gap(NONE);
+  }
 
   static long hashOf(String user) {
     return Long.parseUnsignedLong(SignedText.sha256Of(user), 0, 15, 16);
