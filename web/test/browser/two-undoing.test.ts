@@ -149,12 +149,14 @@ test("a cut is not undone while its paste stays, which a colleague has corrected
   expect(await ana.text()).toBe("Police came.\nAt least 14 died.\n");
 });
 
-test("the formatting buttons are off while the caret is in the headline or a field", async () => {
+test("the formatting buttons are off while the caret is in the headline, a field or another box", async () => {
   const ana = await arrive("ana");
   await ana.paste("The body");
   await ana.select("body");
-  for (const box of [ana.headline, ana.page.getByRole("textbox", { name: "Byline" })]) {
-    await box.click();
+  await ana.button("Find and replace").click();
+  for (const name of ["Headline", "Byline", "Find"]) {
+    await ana.editor.focus();
+    await ana.page.getByRole("textbox", { name }).click();
     await ana.type("Words");
     await ana.press("Shift+Home");
     for (const name of ["Italic", "Subhead"]) {

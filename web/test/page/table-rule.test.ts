@@ -195,6 +195,15 @@ test.each([
   expect(pasted(table, cell)).toBe(wanted);
 });
 
+test("a copy that begins in the middle of a row keeps its columns when it is pasted outside the table", () => {
+  const doc = docOf("a\tb\tc\nd\te\tf");
+  const edit = { from: 0, to: 0, ...copyOf(ROWS, doc, { from: 4, to: doc.length }) };
+
+  const kept = keepingCells(Text.empty, ROWS, [edit], edit);
+
+  expect(kept).toMatchObject({ edits: [{ text: "\t\tc\nd\te\tf" }] });
+});
+
 test("cells that reach past the last column are refused", () => {
   expect(pasted("South|210|[230]", "1|2\n")).toMatch(/^Those cells reach past/);
 });

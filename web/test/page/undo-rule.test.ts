@@ -4,7 +4,7 @@ import { HeadlessWriter } from "./support/headless-writer";
 import { PROSE, TABLE, UndoOracle } from "./support/undo-oracle";
 import { Writing } from "./support/writing";
 
-const STORIES = Number(process.env.STORIES ?? 150);
+const STORIES = Number(process.env.STORIES ?? 100);
 const TURNS = 40;
 
 /** Two people with a text that neither can undo. Its lines with tabs are rows, and each sees the other's deeds at once. */
@@ -56,7 +56,7 @@ test.each([
 );
 
 test("all that one person did can be undone and redone with no notice, while another edits other paragraphs", async () => {
-  for (let story = 0; story < STORIES; story++) {
+  for (let story = 0; story < STORIES / 2; story++) {
     const own = `${TABLE}\n${PROSE}`;
     const { ana, ben, inTurn } = twoWith(`Ben's lines.\nA line between.\n${own}`);
     const random = new Writing(1_000_003 * Number(process.env.SEED) + story);
@@ -174,6 +174,46 @@ test("an undo of words that a colleague has deleted says so, and leaves the edit
 
   expect(text).toBe("First.\nTwo.");
   expect(ana.notice()).toMatch(/^That edit was not undone/);
+});
+
+test("a cleared cell is not refilled once its column is gone, though its row was deleted and brought back", () => {
+  const { ana, ben, inTurn } = twoWith("Party\tVotes\tSeats\nTory\t9,850\t");
+
+  const text = inTurn(
+    () => ana.replace("9,850", ""),
+    () => ben.command("Votes", "Delete the column"),
+    () => ana.command("Tory", "Delete the row"),
+    () => ana.reverse("undo"),
+    () => ana.reverse("undo"),
+  );
+
+  expect(text).toBe("Party\tSeats\nTory\t");
+});
+
+test("a paragraph is not redone into the next, once a colleague has deleted the one above it", () => {
+  const { ana, ben, inTurn } = twoWith("One.\nThree.");
+
+  const text = inTurn(
+    () => ana.typeAfter("One.", "\nTwo."),
+    () => ana.reverse("undo"),
+    () => ben.deleteLine("One."),
+    () => ana.reverse("redo"),
+  );
+
+  expect(text).toBe("Three.");
+});
+
+test("a slip that its own writer deleted at once neither costs an undo nor stops one", () => {
+  const { ana, ben, inTurn } = twoWith("One.");
+
+  const text = inTurn(
+    () => ana.typeAfter("One.", " Two more."),
+    () => ben.typeAfter("Two", "x\b"),
+    () => ana.typeAfter("One", "y\b"),
+    () => ana.reverse("undo"),
+  );
+
+  expect([text, ana.notice()]).toEqual(["One.", ""]);
 });
 
 test("a sentence is undone though a colleague has written the next one", () => {

@@ -1,22 +1,15 @@
-import { historyField, invertedEffects } from "@codemirror/commands";
-import { type Annotation, type Extension, StateEffect, Transaction } from "@codemirror/state";
+import { historyField } from "@codemirror/commands";
+import { type Annotation, type Extension, Transaction } from "@codemirror/state";
 import { type Author, firstWhere, type Id, type Story } from "../../laptop";
 import { partOfReversal, returnedBy } from "../formatting/cuts";
 import { patchesGiving, patchesIn } from "../formatting/patches";
 import { copiedRuns, type Origin, originsIn } from "../origins";
-import { rangeOf, StepSet, stepsOn } from "../review/steps";
+import { idOf, rangeOf, StepSet, stepsOn } from "../review/steps";
 import { standingCopies } from "../standing-copies";
 import { versionBefore } from "./moments";
 import { aroundEdit } from "./story-binding";
-import { isEdit } from "./undo";
-import {
-  comparedWith,
-  type Deed,
-  LaterChanges,
-  type Part,
-  putBackBy,
-  type Size,
-} from "./undo-rule";
+import { editsOf, isEdit } from "./undo";
+import { comparedWith, type Deed, LaterChanges, type Part, putBackBy } from "./undo-rule";
 
 /** What an undo or a redo has left as it was. */
 export interface Skipped {
@@ -25,19 +18,8 @@ export interface Skipped {
   readonly isAll: boolean;
 }
 
-/** On a reversal, for each edit of its step: in each place, how many characters it deleted and typed. */
-const sizes = StateEffect.define<{ places: readonly Size[]; isMove: boolean }>();
-
 /** Holds the undos and redos of a story's texts to the rule in `undo-rule.ts`. */
 export class PartialUndo {
-  readonly #sizes = invertedEffects.of((edit) => {
-    const places: Size[] = [];
-    edit.changes.iterChangedRanges((from, to, start, end) => {
-      places.push({ deleted: to - from, typed: end - start });
-    });
-    const isMove = edit.isUserEvent("move") || editsOf(edit).some(({ isMove }) => isMove);
-    return edit.docChanged ? [sizes.of({ places, isMove })] : [];
-  });
   /** Those whose edits have come from elsewhere: colleagues, scripts, and the user's other tabs. */
   readonly #others = new Set<Author>();
   /** The user's own steps in parts that were skipped. To an earlier step they are as a colleague's. */
@@ -53,11 +35,10 @@ export class PartialUndo {
   }
 
   extensionFor(text: Story): Extension {
-    const noteRetyped = aroundEdit.of((edit) => {
+    return aroundEdit.of((edit) => {
       const origins = returnedBy(text, edit)?.origins ?? [];
       return { before() {}, after: () => this.#note(text, edit, origins) };
     });
-    return [this.#sizes, noteRetyped];
   }
 
   /** One edit's insertions have rising ids, with those of its deletes between. */
@@ -75,13 +56,15 @@ export class PartialUndo {
     this.#retyped.set(author, runs);
   }
 
-  /** A colleague's character stays theirs, however often the user's undos have typed it again. */
-  #originalOf(deed: Deed): Deed {
-    for (let { author, step } = deed; ; ) {
+  /** The characters that the user's undos have typed again as this one, the latest first. */
+  #formerOf({ author, step }: Deed): Deed[] {
+    const former: Deed[] = [];
+    for (;;) {
       const runs = this.#retyped.get(author) ?? [];
       const run = runs[firstWhere(runs, ({ to }) => to > step)];
-      if (!run || step < run.from) return { author, step };
+      if (!run || step < run.from) return former;
       [author, step] = [run.of.author, run.of.number + step - run.from];
+      former.push({ author, step });
     }
   }
 
@@ -98,9 +81,16 @@ export class PartialUndo {
     const isLater = ({ author, step }: Deed) => step >= first(author);
     const isOthers = (deed: Deed) =>
       isLater(deed) && (this.#others.has(deed.author) || this.#kept.has(rangeOf(deed)));
-    const isForeign = (deed: Deed) => isOthers(deed) || isOthers(this.#originalOf(deed));
+    // A colleague's character stays theirs, however often it is typed again.
+    const isForeign = (deed: Deed) => isOthers(deed) || this.#formerOf(deed).some(isOthers);
     const { doc } = startState;
-    const later = new LaterChanges(text, doc, isLater, isForeign);
+    const formerPlacesOf = (at: number) => {
+      const character = 0 <= at && at < doc.length && text.caretAt(at + 1).left;
+      return (character ? this.#formerOf({ ...character, step: character.number }) : []).flatMap(
+        (each) => text.positionOf({ left: idOf(each) }) ?? [],
+      );
+    };
+    const later = new LaterChanges(text, doc, isLater, isForeign, formerPlacesOf);
     const edits = editsOf(whole);
     const { parts, resized } = comparedWith(
       edits.map(({ places }) => places),
@@ -138,10 +128,6 @@ function hasCopyBeside(text: Story, reversal: Transaction, { from, to }: Part): 
   return standingCopies(text, returnedBy(text, reversal)?.origins ?? []).some(
     (copy) => copy.from < from || to < copy.to,
   );
-}
-
-function editsOf({ effects }: Transaction) {
-  return effects.flatMap((effect) => (effect.is(sizes) ? effect.value : []));
 }
 
 /** The words whose formatting a colleague has changed in another way. `keptFormatting` leaves those. */

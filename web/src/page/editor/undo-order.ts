@@ -139,8 +139,7 @@ export class UndoOrder {
     return {
       action: Math.max(...actions),
       take: () => {
-        for (const divider of nextReversal(view.state, direction).slice(0, -1))
-          view.dispatch(divider);
+        for (const empty of nextReversal(view.state, direction).slice(0, -1)) view.dispatch(empty);
         const whole = nextReversal(view.state, direction).at(-1);
         if (!whole) return undefined;
         const { transaction, skipped } = this.#rule.fitted(this.#story.section(section), whole);

@@ -14,6 +14,7 @@ import type { ChangeSet, Text } from "@codemirror/state";
 import type { AttributedText, Step, Story } from "../../laptop";
 import type { Range } from "../anchored-range";
 import { isRow, tableAround } from "../formatting/table";
+import type { Size } from "./undo";
 
 /** A word is followed no further than this. */
 const WORD_LENGTH = 64;
@@ -24,12 +25,6 @@ export interface Part extends Range {
   readonly changes: (Range & { readonly insert: string; readonly newFrom: number })[];
 }
 
-/** How many characters an edit deleted and typed in one place. */
-export interface Size {
-  readonly deleted: number;
-  readonly typed: number;
-}
-
 export type Deed = Pick<Step, "author" | "step">;
 
 /** What has happened to a text since the step that is to be reversed began. */
@@ -38,18 +33,25 @@ export class LaterChanges {
   readonly #doc: Text;
   readonly #isLater: (step: Deed) => boolean;
   readonly #isForeign: (step: Deed) => boolean;
+  readonly #formerPlacesOf: (at: number) => number[];
 
-  /** @param isForeign whether a step is later, and not the user's to take back */
+  /**
+   * @param isForeign whether a step is later, and not the user's to take back
+   * @param formerPlacesOf where the tombstones are of a character that the user's undos have typed again.
+   *   Whatever a colleague deleted beside it lies there too.
+   */
   constructor(
     text: Story,
     doc: Text,
     isLater: (step: Deed) => boolean,
     isForeign: (step: Deed) => boolean,
+    formerPlacesOf: (at: number) => number[],
   ) {
     this.#text = text;
     this.#doc = doc;
     this.#isLater = isLater;
     this.#isForeign = isForeign;
+    this.#formerPlacesOf = formerPlacesOf;
   }
 
   partsOf(changes: ChangeSet): Part[] {
@@ -88,9 +90,7 @@ export class LaterChanges {
     if (this.#typedIn(words).length > 0) return true;
 
     const around = this.surroundingsOf(part);
-    const cuts = this.#stretches(around).filter(
-      ({ length, deleted }) => length === 0 && deleted.some(this.#isForeign),
-    );
+    const cuts = this.#cutsIn(around);
     const isOwn = (step: Deed) => this.#isLater(step) && !this.#isForeign(step);
     const isInPart = ({ at, text, typedLast, deleted }: AttributedText) =>
       (words.from < at && at < words.to) ||
@@ -105,9 +105,14 @@ export class LaterChanges {
       /[^\r\n]/.test(neighbour) && this.#typedIn({ from: at, to: at + 1 }).length > 0;
     const [touchesBefore, touchesAfter] = [touches(before, from - 1), touches(after, to)];
     if (removed === "") {
-      const isParagraphs = (text: string) => /^\r?\n|\n$/.test(text);
       const cut = cuts.reduce((all, { text }) => all + text, "");
-      if (cut !== "" && !(isParagraphs(cut) && isParagraphs(putBack))) return true;
+      const isParagraphs =
+        (/^\r?\n/.test(putBack) && /^[\r\n]?$/.test(after)) ||
+        (putBack.endsWith("\n") && /^\n?$/.test(before));
+      if (cut !== "" && !(/^\r?\n|\n$/.test(cut) && isParagraphs)) return true;
+      const former = [from - 1, from].flatMap(this.#formerPlacesOf);
+      if (former.some((at) => at !== from && this.#cutsIn({ from: at, to: at }).length > 0))
+        return true;
       // A colleague's line break may have carried the place off into their own paragraph.
       if (touchesBefore && !/^\r?\n/.test(putBack)) return true;
       if (before === "\n" && around.from < from && !putBack.endsWith("\n")) return true;
@@ -139,6 +144,14 @@ export class LaterChanges {
       from: from - Math.max(...starts.map((start) => wordAcross(before, start).before)),
       to: to + Math.max(...ends.map((end) => wordAcross(end, after).after)),
     };
+  }
+
+  /** What a colleague has deleted there, unless they had only just typed it. */
+  #cutsIn(range: Range): AttributedText[] {
+    return this.#stretches(range).filter(
+      ({ length, typed, deleted }) =>
+        length === 0 && deleted.some(this.#isForeign) && !this.#isForeign(typed),
+    );
   }
 
   #hasNewShape(range: Range): boolean {

@@ -53,10 +53,41 @@ export function isEdit({ docChanged, effects }: Transaction): boolean {
   return docChanged || effects.some((effect) => effect.is(patch));
 }
 
+/** How many characters an edit deleted and typed in one place. */
+export interface Size {
+  readonly deleted: number;
+  readonly typed: number;
+}
+
+const sizes = StateEffect.define<{ places: readonly Size[]; isMove: boolean }>();
+
+const keptSizes = invertedEffects.of((edit) => {
+  const places: Size[] = [];
+  edit.changes.iterChangedRanges((from, to, start, end) => {
+    places.push({ deleted: to - from, typed: end - start });
+  });
+  const isMove = edit.isUserEvent("move") || editsOf(edit).some(({ isMove }) => isMove);
+  return edit.docChanged ? [sizes.of({ places, isMove })] : [];
+});
+
+/** The edits of the step that a transaction reverses, the latest first. */
+export function editsOf({ effects }: Transaction) {
+  return effects.flatMap((effect) => (effect.is(sizes) ? effect.value : []));
+}
+
+/** Whether its step is a divider, or keys that deleted just what they had typed. */
+function reversesNothing(reversal: Transaction): boolean {
+  if (isEdit(reversal)) return false;
+  const places = editsOf(reversal).flatMap(({ places }) => places);
+  return places.length > 0
+    ? places.reduce((sum, { typed, deleted }) => sum + typed - deleted, 0) === 0
+    : reversal.effects.some((effect) => effect.is(divider));
+}
+
 export type Direction = "undo" | "redo";
 
 /**
- * The transactions that take the next step in a direction: any dividers, and then the step's own, which
+ * The transactions that take the next step in a direction: any that do nothing, and then the step's own, which
  * colleagues may have left nothing to do. There are none if there is no step.
  */
 export function nextReversal(state: EditorState, direction: Direction): Transaction[] {
@@ -64,8 +95,7 @@ export function nextReversal(state: EditorState, direction: Direction): Transact
   const command = direction === "undo" ? undo : redo;
   const dispatch = (transaction: Transaction) => transactions.push(transaction);
   while (command({ state: transactions.at(-1)?.state ?? state, dispatch })) {
-    const { effects } = transactions.at(-1) as Transaction;
-    if (!effects.some((effect) => effect.is(divider))) return transactions;
+    if (!reversesNothing(transactions.at(-1) as Transaction)) return transactions;
   }
   return [];
 }
@@ -74,6 +104,7 @@ export function nextReversal(state: EditorState, direction: Direction): Transact
 export const myHistory: Extension = [
   history({ minDepth: MAX_STEPS }),
   changesSinceDivider,
+  keptSizes,
   invertedEffects.of(({ effects }) => effects.filter((effect) => effect.is(divider))),
   ViewPlugin.define((view) => {
     setInterval(() => {

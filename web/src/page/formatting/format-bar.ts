@@ -73,8 +73,8 @@ export class FormatBar {
     // The buttons act on the body, so they are off from when another text or a field takes the caret.
     addEventListener("focusin", (event) => {
       const [target] = event.composedPath() as HTMLElement[];
-      const takesKeys = target?.isContentEditable || target?.matches(".field :is(input, select)");
-      if (!takesKeys) return;
+      const takesKeys = target?.isContentEditable || target?.matches("input, textarea, select");
+      if (!takesKeys || (event.target as Element).closest("dialog, .format-bar")) return;
       const isElsewhere = !editor().contentDOM.contains(target as Node);
       for (const tool of [...this.#buttons.values(), opener ?? []].flat())
         tool.ariaDisabled = isElsewhere ? "true" : null;

@@ -142,10 +142,17 @@ export function atFullWidth(edit: Edit): Edit {
     return sum - count;
   });
   const doc = Text.of(text.split("\n"));
+  // Our own copy that begins in the middle of a row lacks that row's first cells, and not its last.
+  const isPaddedFirst = kinds.get(1) === false && kinds.get(2) === true;
+  if (isPaddedFirst) before[0] = padding[0] as number;
   const moved = (at: number) => at + (before[doc.lineAt(at).number - 1] as number);
+  const padded = ({ text }: Line, index: number) =>
+    index === 0 && isPaddedFirst
+      ? tabs(padding[0] as number) + text
+      : text + tabs(padding[index] as number);
   return {
     ...edit,
-    text: lines.map((line, index) => line.text + tabs(padding[index] as number)).join("\n"),
+    text: lines.map(padded).join("\n"),
     spans: spans.map((span) => ({ ...span, from: moved(span.from), to: moved(span.to) })),
   };
 }

@@ -18,6 +18,7 @@ const WIDEST = 24;
 const GAP = 1.2;
 /** The last of these holds the rest of its row. */
 const MAX_COLUMNS = 200;
+const MAX_KNOWN_WIDTHS = 5_000;
 /** Letters' widths in the table's typeface, when bold. Those that are not listed take 0.66. */
 const LETTER_WIDTHS: readonly [RegExp, number][] = [
   [/[ijlI.,:;'’!| ]/, 0.32],
@@ -123,7 +124,20 @@ export function showCurrentCell(view: EditorView): void {
   });
 }
 
+/** Each key draws all the cells on the screen again, and nearly all read as they did. */
+const knownWidths = new Map<string, Width>();
+
 function widened(width: Width | undefined, text: string): Width {
+  const own = knownWidths.get(text) ?? widthFor(text);
+  if (knownWidths.size >= MAX_KNOWN_WIDTHS) knownWidths.clear();
+  knownWidths.set(text, own);
+  return {
+    least: Math.max(width?.least ?? 0, own.least),
+    most: Math.max(width?.most ?? 0, own.most),
+  };
+}
+
+function widthFor(text: string): Width {
   const stepped = (words: string) => {
     let ems = GAP;
     for (let at = 0; at < words.length && ems < WIDEST; at++)
@@ -131,10 +145,7 @@ function widened(width: Width | undefined, text: string): Width {
     return Math.max(NARROWEST, STEP * Math.ceil(ems / STEP));
   };
   const words = text.slice(0, 1_000).split(/ |(?<=[\u2e80-\ud7af])/);
-  return {
-    least: Math.max(width?.least ?? 0, ...words.map(stepped)),
-    most: Math.max(width?.most ?? 0, stepped(text)),
-  };
+  return { least: Math.max(...words.map(stepped)), most: stepped(text) };
 }
 
 /** Where each column starts, and the last ends. The columns that can wrap share the room that is left. */

@@ -2,6 +2,7 @@ import {
   EditorSelection,
   EditorState,
   type Extension,
+  type Line,
   Transaction,
   type TransactionSpec,
 } from "@codemirror/state";
@@ -23,13 +24,16 @@ import { pointedCell } from "./table-grid";
 
 /** Puts the caret in the cell that the user pointed or arrowed at, and says which that is. */
 export function tableSelection(story: Story): Extension {
+  /** The tab is looked for first, since asking for a style reads all the marks of a story that is still opening. */
+  const hasCells = (line: Line) => line.text.includes("\t") && isRow(story.formatting, line);
+
   /** Up and Down keep the column, once the caret is on its cell's first or last line. */
   const moveVertically = (way: -1 | 1) => (view: EditorView) => {
     const { state } = view;
     const { from, to, column } = cellSelection(state);
     const at = way < 0 ? from : to;
     const row = state.doc.lineAt(at);
-    if (!isRow(story.formatting, row)) return false;
+    if (!hasCells(row)) return false;
     const cell = cellAt(row, at);
     const edge = way < 0 ? cell.from : cell.to;
     const [here, there] = [at, edge].map((each) => view.coordsAtPos(each, each < cell.to ? 1 : -1));
@@ -54,7 +58,7 @@ export function tableSelection(story: Story): Extension {
       return transaction;
     const { from, to, anchor, head, goalColumn } = selection.main;
     const [first, last] = [doc.lineAt(from), doc.lineAt(to)];
-    const [startsInRow, endsInRow] = [first, last].map((line) => isRow(story.formatting, line));
+    const [startsInRow, endsInRow] = [first, last].map(hasCells);
     if (!(startsInRow || endsInRow) || (startsInRow && to <= cellAt(first, from).to))
       return transaction;
     const isWholeLines = to === last.from && (from === first.from || !startsInRow);
@@ -79,7 +83,7 @@ export function tableSelection(story: Story): Extension {
     const { selection, docChanged, startState, newDoc: doc } = transaction;
     if (!selection || docChanged || transaction.annotation(Transaction.remote)) return null;
     const row = doc.lineAt(selection.main.head);
-    if (!isRow(story.formatting, row)) return null;
+    if (!hasCells(row)) return null;
     const column = columnEnteredBy(transaction) ?? columnAt(row, selection.main.head);
     const old = startState.selection.main.head;
     const wasInRow = doc.lineAt(old).from === row.from;

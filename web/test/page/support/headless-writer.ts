@@ -157,6 +157,11 @@ export class HeadlessWriter implements Writer {
 
   #type(typed: string): void {
     for (const key of typed) {
+      if (key === "\b") {
+        const { head } = this.state.selection.main;
+        this.dispatch({ changes: { from: head - 1, to: head }, userEvent: "delete.backward" });
+        continue;
+      }
       const userEvent = key === "\n" ? "input" : "input.type";
       this.dispatch({ ...this.state.replaceSelection(key), userEvent });
     }
