@@ -343,9 +343,12 @@ test("Replace raises no figure in place of an ordinal's letters", async () => {
 
 test("a whole paragraph that is pasted at either end of a table is refused, and Enter makes room above it", async () => {
   const ana = await withTable();
-  for (const end of ["End", "Home"]) {
+  for (const [end, plain] of [
+    ["End", "2 to come\n"],
+    ["Home", "1.\t2 to come\n"],
+  ] as const) {
     await ana.press(`ControlOrMeta+${end}`);
-    await ana.paste({ "text/plain": "2 to come\n", "text/html": "<p>2 to come</p>" });
+    await ana.paste({ "text/plain": plain, "text/html": "<p>2 to come</p>" });
     await ana.page.getByText("A cell cannot hold paragraphs.").waitFor();
     await ana.button("Dismiss").click();
     await ana.editor.focus();

@@ -751,7 +751,6 @@ describe("an undo opens a card if it takes back a colleague's change to a passag
     ["that was moved, and lost a word", move, "125 ", ""],
     ["that was moved, and then deleted", move, TRIAL, ""],
     ["that was moved, and gained a word", move, "", "only "],
-    ["that was pasted over the text", pasteOverAll, "125 ", ""],
   ])("%s", async (_, act, deleted, typed) => {
     const [ana, ben] = await twoWith(DRAFT);
     await act(ana);
@@ -771,6 +770,20 @@ describe("an undo opens a card if it takes back a colleague's change to a passag
     await ana.press("ControlOrMeta+z", 2);
 
     await expectCardOn(TRIAL.trim(), ana, ben);
+  });
+
+  test("but one that was pasted over the text, and lost a word, is not undone at all", async () => {
+    const [ana, ben] = await twoWith(DRAFT);
+    await pasteOverAll(ana);
+    await ben.shows(MOVED);
+    await ben.select("125 ");
+    await ben.press("Delete");
+    await ana.shows(MOVED.replace("125 ", ""));
+
+    await ana.press("ControlOrMeta+z");
+
+    await ana.page.getByText("That edit was not undone.").waitFor();
+    await agreeOn(MOVED.replace("125 ", ""), ana, ben);
   });
 
   test("but not if they only wrote beside it", async () => {

@@ -10,16 +10,18 @@ const cited = "police (https://police.example/a)";
 const table = `<table><tr><td>Ayr<td><td>12<tr><td>Oban<td>12<td>${link}</table>`;
 
 /** Each paste is its HTML, its plain text, and what the story must get. */
-async function expectPastes(pastes: [string, string, string][]): Promise<Tab> {
+async function expectPastes(pastes: [string, string, string][], end = ""): Promise<Tab> {
   const ana = await arrive("ana");
   for (const [html, plain] of pastes) {
     await ana.paste({ "text/html": html, "text/plain": plain });
     await ana.type("|");
+    // The next paste would fill the table's cells, so it goes on the line below.
+    if (await ana.button("Rows and columns").isVisible()) await ana.press("Enter", 2);
   }
   await ana.says("Saved");
   await expect
     .poll(async () => (await savedText()).split("|"))
-    .toEqual([...pastes.map(([, , saved]) => saved), ""]);
+    .toEqual([...pastes.map(([, , saved]) => saved), end]);
   return ana;
 }
 
@@ -209,7 +211,10 @@ test.each([
 });
 
 test("a paste that may begin in the middle of a table's row asks to be checked", async () => {
-  const ana = await expectPastes([["<table><tr><td>3<tr><td>Ayr<td>12</table>", "", "3\nAyr\t12"]]);
+  const ana = await expectPastes(
+    [["<table><tr><td>3<tr><td>Ayr<td>12</table>", "", "3\t\nAyr\t12"]],
+    "\n",
+  );
 
   await ana.page.getByText("If you began to copy in the middle").waitFor();
 });

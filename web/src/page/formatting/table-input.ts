@@ -115,7 +115,7 @@ export function tableInput(story: Story, onRefused: (reason: string) => void): E
       (html !== "" || isOwn) &&
       !/<table/i.test(html) &&
       plain.includes("\n") &&
-      !plain.includes("\t");
+      (!plain.includes("\t") || /<(p|li)\b/i.test(html));
     const { from, to } = state.selection.main;
     const isInTable =
       isRow(story.formatting, state.doc.lineAt(from)) && to - from < state.doc.length;
