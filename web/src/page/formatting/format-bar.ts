@@ -1,5 +1,5 @@
 import type { Extension } from "@codemirror/state";
-import { EditorView, keymap } from "@codemirror/view";
+import { EditorView, keymap, ViewPlugin } from "@codemirror/view";
 import { layerOf, type Story, type Style } from "../../laptop";
 import { redraw } from "../editor/unreported-selection";
 import { element, fill, say } from "../element";
@@ -71,14 +71,15 @@ export class FormatBar {
     const { opener, menu } = this.#tableMenu ?? {};
     fill(bar, ...this.#buttons.values(), opener, menu, this.#address);
     // The buttons act on the body, so they are off from when another text or a field takes the caret.
-    addEventListener("focusin", (event) => {
+    const onFocus = (event: Event) => {
       const [target] = event.composedPath() as HTMLElement[];
       const takesKeys = target?.isContentEditable || target?.matches("input, textarea, select");
       if (!takesKeys || (event.target as Element).closest("dialog, .format-bar")) return;
       const isElsewhere = !editor().contentDOM.contains(target as Node);
       for (const tool of [...this.#buttons.values(), opener ?? []].flat())
         tool.ariaDisabled = isElsewhere ? "true" : null;
-    });
+    };
+    addEventListener("focusin", onFocus);
     // The selection stays in sight, and a phone keeps its keyboard up.
     bar.addEventListener("mousedown", (event) => event.preventDefault());
 
@@ -95,6 +96,11 @@ export class FormatBar {
     if (!isRead) requestAnimationFrame(() => setTimeout(readOn));
     story.onArrival(drawNewMarks);
     this.extension = [
+      // The page hears of no move within the editor's shadow root, as from the find bar to the text.
+      ViewPlugin.define(({ dom }) => {
+        dom.addEventListener("focusin", onFocus);
+        return { destroy: () => dom.removeEventListener("focusin", onFocus) };
+      }),
       keptFormatting(story),
       formattedCopy((doc, range) => copyOf(story.formatting, doc, range)),
       tableInput(story, onRefused),
