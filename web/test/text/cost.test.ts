@@ -106,6 +106,8 @@ test("a part of a long version keeps the user's own authors and the busiest othe
 
   expect(writeVersion(new ByteWriter(), part).toBytes().length).toBeLessThanOrEqual(2_000);
   expect([part.get(author("zoë", 1)), part.get(author("ben", 1))]).toEqual([1, 500]);
+  const withList = new Map([...version, [author("(access)", 1), 1]]);
+  expect(versionWithin(withList, 2_000, "zoë", "(access)").get(author("(access)", 1))).toBe(1);
   expect(versionWithin(version, 1 << 20, "zoë")).toEqual(version);
 });
 

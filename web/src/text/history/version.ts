@@ -28,11 +28,12 @@ export function covers(version: Version, other: Version): boolean {
 
 /**
  * `version` if it is written in at most `maxBytes`, and otherwise a part of it that is. The part
- * keeps `user`'s own authors first, and then those with the most steps.
+ * keeps the authors of `users` first, in that order, and then those with the most steps.
  */
-export function versionWithin(version: Version, maxBytes: number, user: string): Version {
-  const isOwn = (author: Author) => Number(author.user === user);
-  const entries = [...version].sort(([a, m], [b, n]) => isOwn(b) - isOwn(a) || n - m);
+export function versionWithin(version: Version, maxBytes: number, ...users: string[]): Version {
+  const lastFirst = users.toReversed();
+  const rank = (author: Author) => lastFirst.indexOf(author.user);
+  const entries = [...version].sort(([a, m], [b, n]) => rank(b) - rank(a) || n - m);
   let bytes = 0;
   return new Map(
     entries.filter(([author]) => {

@@ -162,7 +162,8 @@ final class Subscription implements NodeConnection.Stream {
     // The cluster may have other content for what it has not acknowledged, and then must say so.
     has.putAll(offered);
     Version told =
-        Version.of(has).within(Protocol.MAX_OPEN_VERSION_BYTES, context.settings().user());
+        Version.of(has)
+            .within(Protocol.MAX_OPEN_VERSION_BYTES, context.settings().user(), Names.ACCESS_USER);
     connection.askToCatchUp(new Request.Open(number, localStory.story(), told));
     offer();
   }

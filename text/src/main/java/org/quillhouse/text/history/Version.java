@@ -106,13 +106,15 @@ public final class Version {
   }
 
   /// This version if it is written in at most `maxBytes`, and otherwise a part of it that is. The
-  /// part keeps `user`'s own authors first, and then those with the most steps.
-  public Version within(int maxBytes, String user) {
+  /// part keeps the authors of `users` first, in that order, and then those with the most steps.
+  public Version within(int maxBytes, String... users) {
     if (Arrays.stream(authors).mapToLong(Version::mostBytesFor).sum() <= maxBytes) {
       return this;
     }
+    List<String> lastFirst = List.of(users).reversed();
     Comparator<Map.Entry<Author, Integer>> leastWanted =
-        Comparator.comparing((Map.Entry<Author, Integer> it) -> it.getKey().user().equals(user))
+        Comparator.comparing(
+                (Map.Entry<Author, Integer> it) -> lastFirst.indexOf(it.getKey().user()))
             .thenComparing(Map.Entry::getValue);
     var kept = new HashMap<Author, Integer>();
     long bytes = 0;

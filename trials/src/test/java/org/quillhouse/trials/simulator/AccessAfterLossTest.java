@@ -21,10 +21,12 @@ import org.quillhouse.sync.PrivateIds;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.access.AccessLevel;
+import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.trials.simulator.RestrictedScene.Loss;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
@@ -378,6 +380,46 @@ class AccessAfterLossTest {
     StoryAccess access = scene.access();
 
     assertThat(copied).contains(access.standing().getFirst().asEdit());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCommentOnALostSuccessorNeverReachesAnOpenStory(Loss loss) {
+    Map<String, List<byte[]>> backup = scene.backup();
+    scene.cluster.roles.put(AccessPolicy.ARCHIVE_USER, UserRole.ADMIN);
+    Laptop archive = scene.laptop(AccessPolicy.ARCHIVE_USER);
+    Edit list = madeUp(7, Map.of("ana", MANAGE)).asCopy(AccessPolicy.ARCHIVE_USER);
+    archive.open(STORY).take(List.of(list));
+    scene.settle();
+    Laptop ana = scene.laptopThatWrote("ana", "");
+    scene.lose(loss, backup, ana, archive);
+    ana.open(STORY)
+        .take(List.of(new Edit.Annotation(new Author("ana", 1), 0, null, false, "Vera?")));
+    Replica outsider = scene.laptop("mallory").open(STORY).replica();
+
+    scene.connect(ana);
+    scene.confirm();
+
+    assertThat(outsider.history().authorsOf("ana")).isEmpty();
+    assertThat(scene.authors().anyMatch("ana"::equals))
+        .isEqualTo(loss != Loss.RESTORE_WITHOUT_KEYS);
+  }
+
+  @Test
+  void aLaptopNamesItsLostListThoughTheStoryHasTooManyAuthorsToName() {
+    Laptop ana = scene.laptopThatWrote("ana", "Sources say");
+    Map<String, List<byte[]>> backup = scene.backup();
+    scene.share(Map.of("ana", MANAGE));
+    scene.lose(Loss.RESTORE_WITHOUT_KEYS, backup, ana);
+    ana.open(STORY).insert(0, "§");
+    for (int tab = 0; tab < 5_000; tab++) {
+      var author = new Author("%0120d".formatted(tab), 1);
+      ana.open(STORY).replica().apply(new Replica().insert(author, 0, "xx", 0));
+    }
+
+    scene.connect(ana);
+
+    assertThat(scene.text()).doesNotContain("§");
   }
 
   @Test

@@ -266,6 +266,11 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     return (isStandby() && !onlyOffers()) || access.mayTakeEdits();
   }
 
+  /// See [SubscriptionAccess#awaitsItsBeginning].
+  public boolean awaitsItsBeginning() {
+    return access != null && access.awaitsItsBeginning();
+  }
+
   /// See [SubscriptionAccess#owesAList].
   public boolean owesAList() {
     return access != null && access.owesAList();

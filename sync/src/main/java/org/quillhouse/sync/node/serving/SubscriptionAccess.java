@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.AccessLevel;
+import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.AppliedAccess;
 import org.quillhouse.sync.node.access.LostList;
@@ -43,7 +44,10 @@ final class SubscriptionAccess {
   /// The ids of the records that the laptop has.
   private final List<Long> held;
 
-  /// Those of them that it cannot prove, and for which an admin has accounted.
+  /// The authors of `archive` that it has. The first step of one may be a successor's record.
+  private final List<Author> beginnings;
+
+  /// Those of `held` that it cannot prove, and for which an admin has accounted.
   private Set<Long> accountedFor = Set.of();
 
   private AccessLevel level;
@@ -67,6 +71,11 @@ final class SubscriptionAccess {
             .map(Map.Entry::getKey)
             .filter(it -> it.user().equals(Names.ACCESS_USER) && it.nonce() != 0)
             .map(Author::nonce)
+            .toList();
+    beginnings =
+        laptop.versionAtOpening().stream()
+            .map(Map.Entry::getKey)
+            .filter(it -> it.user().equals(AccessPolicy.ARCHIVE_USER))
             .toList();
     level = records.applied().levelOf(session.pass());
     isRestricted = records.applied().isRestricted();
@@ -101,6 +110,14 @@ final class SubscriptionAccess {
   boolean owesAList() {
     return !held.isEmpty()
         && held.stream().anyMatch(it -> records.applied().lacks(it) && !accountedFor.contains(it));
+  }
+
+  /// Whether the story is a successor whose first step a loss has taken. Only a comment can be
+  /// saved without that step, and it must not go into a story that looks open.
+  boolean awaitsItsBeginning() {
+    return !beginnings.isEmpty()
+        && !AccessPolicy.isArchiver(session.pass())
+        && beginnings.stream().anyMatch(it -> story.replica().count(it) == 0);
   }
 
   boolean mayWrite() {
