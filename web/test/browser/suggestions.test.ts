@@ -107,6 +107,7 @@ test("a suggestion whose words change, even while it is being accepted, says so 
   await dev.paste("13");
   await dev.button("Suggest").click();
   const release = await startToAccept(ana);
+  await dev.press("ArrowLeft");
   await dev.type("0");
   await expect.poll(() => savedText()).toContain("120");
 
