@@ -193,7 +193,7 @@ final class RocksDiskTest {
 
     assertThat(read("a")).isNotEmpty();
 
-    assertThat(Files.readString(stamp)).containsPattern("\"format\" ?: ?6");
+    assertThat(Files.readString(stamp)).containsPattern("\"format\" ?: ?7");
   }
 
   @Test
