@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -171,7 +172,7 @@ record WaitingAccessLists(Set<String> ignoredUsers) implements Waiting {
         .toList();
   }
 
-  List<String> linesOf(List<Shown> all) {
+  private List<String> linesOf(List<Shown> all) {
     var lines = new ArrayList<String>();
     addSection(
         lines,
@@ -179,17 +180,25 @@ record WaitingAccessLists(Set<String> ignoredUsers) implements Waiting {
         all.stream().map(it -> it.story() + ": " + describe(it.list())).toList());
     addSection(
         lines,
-        "Only some of the old lists gave these grants, so they are left out. Give again those that are still right.",
-        all.stream()
-            .filter(it -> !it.lostGrants().equals(AccessList.EMPTY))
-            .map(it -> it.story() + ": " + describe(it.lostGrants()))
-            .toList());
+        "A later list took this access back, so it is left out.",
+        rowsOf(all, Shown::takenBack));
+    addSection(
+        lines,
+        "Lost lists gave these grants, which are left out because they may have been taken back since. Give again those that are still right.",
+        rowsOf(all, Shown::lostGrants));
     addSection(
         lines,
         "These users' laptops claim lists that they cannot prove. The lists above go by them. If one is made up, add --ignore-claims-by USER.",
         claims(all, false));
     addSection(lines, "These users' claims are ignored.", claims(all, true));
     return lines;
+  }
+
+  private static List<String> rowsOf(List<Shown> all, Function<Shown, AccessList> part) {
+    return all.stream()
+        .filter(it -> !part.apply(it).equals(AccessList.EMPTY))
+        .map(it -> it.story() + ": " + describe(part.apply(it)))
+        .toList();
   }
 
   private List<String> claims(List<Shown> all, boolean areIgnored) {

@@ -124,7 +124,8 @@ final class RequestQueue {
       JsonRequest request, @Nullable ObjectNode reply, @Nullable Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (cause instanceof IllegalArgumentException || cause instanceof LaptopException) {
-      output.print(request.error(String.valueOf(cause.getMessage()), false));
+      boolean isRetryable = cause instanceof LaptopException it && it.isRetryable();
+      output.print(request.error(String.valueOf(cause.getMessage()), isRetryable));
     } else if (reply == null) {
       LOG.log(System.Logger.Level.ERROR, "a request failed", cause);
       output.print(request.error("internal error: " + cause, false));

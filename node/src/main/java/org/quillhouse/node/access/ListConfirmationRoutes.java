@@ -65,6 +65,7 @@ public final class ListConfirmationRoutes implements Feature {
       boolean isClosed,
       @Nullable AccessList list,
       AccessList lostGrants,
+      AccessList takenBack,
       List<String> claimants,
       String tag) {}
 
@@ -209,6 +210,7 @@ public final class ListConfirmationRoutes implements Feature {
         proposal.access().isClosed(),
         proposal.lists().isEmpty() ? null : proposal.lists().getFirst(),
         proposal.lostGrants(),
+        proposal.takenBack(),
         proposal.claims().stream().map(LostList::by).distinct().sorted().toList(),
         TextHash.sha256(record.statement()));
   }

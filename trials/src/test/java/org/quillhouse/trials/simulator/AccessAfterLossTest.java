@@ -8,6 +8,7 @@ import static org.quillhouse.sync.node.access.AccessLevel.WRITE;
 import static org.quillhouse.trials.simulator.RestrictedScene.listsOf;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -19,10 +20,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.PrivateIds;
 import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.laptop.LaptopException;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.ListProposal;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.Replica;
@@ -420,6 +423,46 @@ class AccessAfterLossTest {
     scene.connect(ana);
 
     assertThat(scene.text()).doesNotContain("§");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRemovalThatALaptopBringsIsNeverShownAsAGrantToGiveAgain(Loss loss) {
+    Map<String, List<byte[]>> backup = backupWith(Map.of("ana", MANAGE, "mal", MANAGE));
+    scene.share(Map.of("ana", MANAGE, "mal", MANAGE, "otto", READ));
+    Laptop otto = scene.laptopThatWrote("otto", "");
+    otto.machine.offline();
+    scene.share(Map.of("ana", MANAGE, "ben", WRITE));
+    Laptop ana = scene.laptopThatWrote("ana", "");
+    scene.lose(loss, backup, ana);
+
+    scene.connect(otto);
+    scene.connect(ana);
+
+    ListProposal proposal = scene.proposal().orElseThrow();
+    assertThat(proposal.lostGrants().users()).isEqualTo(Map.of("ben", WRITE));
+    assertThat(proposal.takenBack().users()).isEqualTo(Map.of("mal", MANAGE, "otto", READ));
+  }
+
+  @Test
+  void aMemberWithNoCopyIsToldThatOpeningMayWorkLaterAndAnOutsiderIsNot() {
+    scene.lose(Loss.RESTORE, backupWith(Map.of("ana", MANAGE)));
+    var isRetryable = new HashMap<String, Boolean>();
+
+    for (String user : List.of("ana", "otto")) {
+      scene
+          .laptop(user)
+          .machine
+          .open(
+              STORY,
+              _ -> {},
+              it ->
+                  isRetryable.put(
+                      user, it instanceof LaptopException failure && failure.isRetryable()));
+    }
+    scene.settle();
+
+    assertThat(isRetryable).isEqualTo(Map.of("ana", true, "otto", false));
   }
 
   @Test

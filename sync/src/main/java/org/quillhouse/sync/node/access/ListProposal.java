@@ -2,6 +2,7 @@ package org.quillhouse.sync.node.access;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +21,14 @@ import org.quillhouse.sync.node.env.LossStamp;
 /// of them have is left for a person to make again.
 ///
 /// @param lists one, or none if the story is to be open
-/// @param lostGrants the most that any of those lists gave, of the names that now get less
+/// @param lostGrants what the latest of the lost lists give beyond that
+/// @param takenBack what other lists gave, and a later one took back
 /// @param claims the pending ones, all of which the new record accounts for
 public record ListProposal(
     StoryAccess access,
     List<AccessList> lists,
     AccessList lostGrants,
+    AccessList takenBack,
     List<LostList.Claimed> claims) {
 
   /// Empty if nothing of the story waits for an admin.
@@ -58,9 +61,9 @@ public record ListProposal(
         record.lists().stream().skip(1).forEach(claimed::add);
       }
     }
-    claims.stream()
-        .filter(it -> !isIgnored.test(it.by()))
-        .forEach(it -> claimed.addAll(it.lists()));
+    List<LostList.Claimed> believed =
+        claims.stream().filter(it -> !isIgnored.test(it.by())).toList();
+    believed.forEach(it -> claimed.addAll(it.lists()));
     boolean hadNoRecord =
         counted.isEmpty()
             || returns.stream()
@@ -73,11 +76,14 @@ public record ListProposal(
     // Anybody may write in an open story, so a list that may be made up gives no more than that.
     AccessList common =
         AccessList.commonTo(all).atMost(known.isEmpty() ? AccessLevel.WRITE : AccessLevel.MANAGE);
+    AccessList lostGrants =
+        AccessList.unionOf(latestLostLists(access, returns, believed)).beyond(common);
     return Optional.of(
         new ListProposal(
             access,
             all.isEmpty() && access.lists().isEmpty() ? List.of() : List.of(common),
-            AccessList.unionOf(all).beyond(common),
+            lostGrants,
+            AccessList.unionOf(all).beyond(AccessList.unionOf(List.of(common, lostGrants))),
             claims));
   }
 
@@ -92,6 +98,20 @@ public record ListProposal(
       }
     }
     return ids;
+  }
+
+  /// Those that laptops have returned or claimed, unless one is known to have been replaced.
+  private static List<AccessList> latestLostLists(
+      StoryAccess access, List<LostList.Returned> returns, List<LostList.Claimed> claims) {
+    var replaced = new HashSet<Long>();
+    claims.forEach(it -> replaced.addAll(it.earlier()));
+    return Stream.concat(
+            access.standing().stream()
+                .filter(record -> returns.stream().anyMatch(it -> it.ids().contains(record.id())))
+                .map(AccessRecord::lists),
+            claims.stream().filter(it -> !replaced.contains(it.id())).map(LostList.Claimed::lists))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /// A private id has only a digest of its owner's name, so that is looked for among those at hand.

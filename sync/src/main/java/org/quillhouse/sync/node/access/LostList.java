@@ -33,8 +33,15 @@ public sealed interface LostList {
   /// @param loss the story's last, when this was noted
   /// @param digest of the whole record. An admin's record accounts for the claim by naming this and
   ///   not the id, so that a false record cannot answer for the true one.
+  /// @param earlier the laptop's other lost records, which have been replaced
   record Claimed(
-      String by, long epochMillis, LossStamp loss, long id, long digest, List<AccessList> lists)
+      String by,
+      long epochMillis,
+      LossStamp loss,
+      long id,
+      long digest,
+      List<AccessList> lists,
+      List<Long> earlier)
       implements LostList {
     public boolean isPendingIn(StoryAccess access) {
       return access.lacks(id) && access.lacks(digest);
@@ -69,6 +76,7 @@ public sealed interface LostList {
         out.writeLong(claimed.digest);
         out.writeVarint(claimed.lists.size());
         claimed.lists.forEach(it -> it.write(out));
+        writeIds(out, claimed.earlier);
       }
     }
     return Base64.getEncoder().encodeToString(out.toBytes());
@@ -90,7 +98,8 @@ public sealed interface LostList {
                   LossStamp.read(in),
                   in.readLong(),
                   in.readLong(),
-                  Stream.generate(() -> AccessList.read(in)).limit(in.readCount()).toList())
+                  Stream.generate(() -> AccessList.read(in)).limit(in.readCount()).toList(),
+                  readIds(in))
               : new Returned(in.readString(), in.readLong(), readIds(in), readIds(in));
       in.expectEnd();
       return note;

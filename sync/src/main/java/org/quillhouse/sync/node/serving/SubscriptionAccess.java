@@ -242,10 +242,11 @@ final class SubscriptionAccess {
       return;
     }
     // All the laptop's words could be read under its latest lists, so the earlier ones say nothing.
+    List<AccessRecord> latest = StoryAccess.of("", unproven, LossStamp.NONE).standing();
+    List<Long> earlier =
+        unproven.stream().filter(it -> !latest.contains(it)).map(AccessRecord::id).toList();
     List<LostList.Claimed> claims =
-        StoryAccess.of("", unproven, LossStamp.NONE).standing().stream()
-            .map(it -> claimOf(it, access))
-            .toList();
+        latest.stream().map(it -> claimOf(it, earlier, access)).toList();
     List<LostList.Claimed> pending = claims.stream().filter(it -> it.isPendingIn(access)).toList();
     if (claims.isEmpty() || access.loss().equals(LossStamp.NONE)) {
       laptop.decline(LaptopSubscriber.LIST_IS_OWED);
@@ -268,10 +269,10 @@ final class SubscriptionAccess {
     }
   }
 
-  private LostList.Claimed claimOf(AccessRecord record, StoryAccess access) {
+  private LostList.Claimed claimOf(AccessRecord record, List<Long> earlier, StoryAccess access) {
     long digest = context.checksum().of(record.asEdit());
     return new LostList.Claimed(
-        laptop.caller(), now(), access.loss(), record.id(), digest, record.lists());
+        laptop.caller(), now(), access.loss(), record.id(), digest, record.lists(), earlier);
   }
 
   private void note(LostList note, Runnable then) {
