@@ -113,7 +113,7 @@ public final class Version {
     }
     List<String> lastFirst = List.of(users).reversed();
     Comparator<Map.Entry<Author, Integer>> leastWanted =
-        Comparator.comparing(
+        Comparator.comparingInt(
                 (Map.Entry<Author, Integer> it) -> lastFirst.indexOf(it.getKey().user()))
             .thenComparing(Map.Entry::getValue);
     var kept = new HashMap<Author, Integer>();
