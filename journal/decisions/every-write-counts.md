@@ -61,6 +61,16 @@ the write that finds one full is recorded in the story, and begins the next.
 - A user's first such write in each ledger is recorded in the story. Otherwise a PATCH would have to search every ledger since its version.
 - Each entry is three statements, about 320 bytes, which count against the user's daily writes. That robot adds 14 MB and 169 internal stories a day. In 0.3.0 it added nothing.
 
+One client sent 600 such PUTs to three nodes on three cores of a busy machine. Each build ran once, and not alternately, so only the large difference means anything.
+
+| Median, ms | Quiet texts | Now |
+| --- | --: | --: |
+| PUT, the first 100 | 176 | 137 |
+| PUT, the last 100 | 15 | 91 |
+| GET, the last 100 | 10 | 15 |
+
+So a repeat now costs about what a change does, since it is three saved statements. The change after them got 412 before, and 200 now.
+
 ## A list
 
 | Option | Why, or why not |
@@ -71,6 +81,29 @@ the write that finds one full is recorded in the story, and begins the next.
 
 At first a change whose node died just after its offer landed only when the next one was tried. So a grant that somebody had given up on could take effect days later.
 Now the homes finish it after 3 s (`AbandonedLists`), which costs each of them two small reads for each change.
+
+We killed a node three times while it had 60 changes under way. Of the 180, 18 were in force a second later, 15 more within ten seconds, and 147 never.
+The next change with a fresh tag got 200 in all 180 stories, and stood alone once the node was back.
+
+## The rival PUTs that both got 412
+
+The independent check saw that three times, each against a story's first text, and had not traced it. Its first PUT has no tag, and it sends twins and abandons tries.
+Every other write in that story changes the text, so a twin is the only thing that could void the tag alone.
+We staged the same on three real nodes, with the twin up to 250 ms late. Both rivals got 412 in 13 of 60 races before, and in none of 60 now. We did not replay the check's own seeds.
+
+## Settings
+
+The provider's name was the last user of the watch for stalls, and the topics had no guard at all. Both now take a tag, as customers' records did.
+There a request that changes nothing is not counted, since a file of topics has 200 KB and a script may load it daily.
+
+## Size
+
+The product gained 1,288 lines and lost 771, with comments and imports. We had expected it to shrink. The guesses were short, and the ledgers for lists and for unchanged writes are new.
+
+## Still open
+
+An unanswered PUT [can land beside keys that were saved since](../bugs/wire-scripts-and-backups/a-late-write-lands-beside-later-keys.md). The oracle types only while no write is under way.
+We considered cancelling a PUT at the end of its turn, and not after 30 s, once a key has been saved. That would beat most restarts. It closes nothing, and we did not build it.
 
 ## Wrong guesses
 
