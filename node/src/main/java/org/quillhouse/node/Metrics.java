@@ -83,7 +83,7 @@ final class Metrics implements MeterSink {
     Gauge.builder("quillhouse.build.info", () -> 1)
         .description("Always 1. Its labels name the build")
         .tags("release", Build.CURRENT.release(), "commit", Build.CURRENT.commit())
-        .tag("protocols", Formats.PROTOCOL.toString())
+        .tag("protocols", Formats.NODE_PROTOCOL.toString())
         .register(registry);
   }
 

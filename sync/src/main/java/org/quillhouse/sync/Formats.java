@@ -4,9 +4,13 @@ package org.quillhouse.sync;
 /// outside its range is refused with one message, and left as it is. `docs/formats.md` says how to
 /// change one.
 public final class Formats {
-  /// The messages between a laptop and a node, and between two nodes. A connection uses the newest
-  /// version that both ends speak. `web/src/laptop/protocol/protocol.ts` has the editor's range.
+  /// The messages between a laptop and a node. A connection uses the newest version that both ends
+  /// speak. `web/src/laptop/protocol/protocol.ts` has the editor's range.
   public static final FormatRange PROTOCOL = new FormatRange(3, 3);
+
+  /// All that two nodes say to each other, and what they make of the records that they pass on. It
+  /// has its own range, so that nodes can change while open tabs go on saving.
+  public static final FormatRange NODE_PROTOCOL = new FormatRange(4, 4);
 
   /// A node's data folder. A node stamps it with the newest version before it writes anything else.
   public static final FormatRange DATA_FOLDER = new FormatRange(2, 7);

@@ -55,7 +55,7 @@ final class KnownMembersTest {
         new NodeStatus(
             "n",
             "",
-            Formats.PROTOCOL,
+            Formats.NODE_PROTOCOL,
             true,
             0,
             0,

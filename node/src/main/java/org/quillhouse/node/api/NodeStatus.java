@@ -92,7 +92,7 @@ public record NodeStatus(
     return new NodeStatus(
         name,
         Build.CURRENT.toString(),
-        Formats.PROTOCOL,
+        Formats.NODE_PROTOCOL,
         node.canServe(),
         node.meter(Meter.LAPTOPS),
         node.meter(Meter.STORIES_LOADED),

@@ -146,7 +146,7 @@ final class ClusterStatusTest {
     return new NodeStatus(
         name,
         "0.1.0",
-        Formats.PROTOCOL,
+        Formats.NODE_PROTOCOL,
         true,
         0,
         0,

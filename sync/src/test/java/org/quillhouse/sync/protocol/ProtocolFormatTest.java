@@ -10,7 +10,7 @@ import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.GoldenFormat;
 
 class ProtocolFormatTest {
-  private final GoldenFormat golden = new GoldenFormat("protocol", Formats.PROTOCOL);
+  private final GoldenFormat golden = new GoldenFormat("protocol", Formats.NODE_PROTOCOL);
 
   @Test
   void noMessageChangesWithoutANewNumber() throws IOException {
@@ -18,6 +18,13 @@ class ProtocolFormatTest {
 
     // Not even a new number may change the messages by which two builds agree on one.
     assertThat(GoldenFormat.read("negotiation.txt")).hasSize(3).isSubsetOf(messages());
+  }
+
+  @Test
+  void everyMessageOfAnOpenTabFromTheLastReleaseKeepsItsBytes() throws IOException {
+    assertThat(GoldenFormat.read("laptop-protocol-" + Formats.PROTOCOL.oldest() + ".txt"))
+        .isNotEmpty()
+        .isSubsetOf(messages());
   }
 
   private static List<String> messages() {

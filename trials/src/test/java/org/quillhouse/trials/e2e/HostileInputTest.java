@@ -277,7 +277,7 @@ final class HostileInputTest {
   void aLaptopCannotPassForANode() throws IOException {
     var greet =
         new ClusterRequest.Greet(
-            Formats.PROTOCOL,
+            Formats.NODE_PROTOCOL,
             Shards.DEFAULT.count(),
             new Member("n2", "r2", cluster.node("n2").url()),
             target.name(),

@@ -26,7 +26,7 @@ final class Gossip {
   void set(byte[] payload) {
     var out = new ByteWriter();
     out.writeByte(KIND);
-    ValueCodecs.writeRange(out, Formats.PROTOCOL);
+    ValueCodecs.writeRange(out, Formats.NODE_PROTOCOL);
     out.writeBytes(payload);
     own = out.toBytes();
   }
@@ -44,7 +44,7 @@ final class Gossip {
   void hear(byte[] message) {
     var in = new ByteReader(message);
     in.readByte();
-    if (Formats.PROTOCOL.newestSharedWith(ValueCodecs.readRange(in)).isPresent()) {
+    if (Formats.NODE_PROTOCOL.newestSharedWith(ValueCodecs.readRange(in)).isPresent()) {
       reader.accept(in.readBytes());
     }
   }
