@@ -95,3 +95,24 @@ test("on a phone, a released story's footer fits and a name can be read in the a
   const name = await ana.page.locator(".access-rows input").first().boundingBox();
   expect(name?.width).toBeGreaterThan(150);
 });
+
+test("a kill of an item whose words nobody knows does not mark the story as killed", async () => {
+  const ana = await arrive("ana");
+  await ana.paste("Ten died");
+  const now = new Date().toISOString();
+  const kill = { id: "k", uri: "u", revision: 9, kind: "kill", by: "eve", signedAt: now };
+  const json = {
+    now,
+    cursor: "",
+    signOffs: [{ ...kill, words: null, fields: {}, reason: "Lost", conflictsWith: [] }],
+    items: [{ uri: "u", latest: "k", state: "killed", until: null, tooLate: [] }],
+  };
+  await ana.page.route(/\/sign-offs(\?|$)/, (route) =>
+    route.fulfill({ json, headers: { "Access-Control-Allow-Origin": "*" } }),
+  );
+
+  await ana.button("Wire").click();
+
+  await ana.page.getByRole("heading", { name: "Killed" }).waitFor();
+  expect(await ana.page.locator(".masthead .wire-state").count()).toBe(0);
+});

@@ -654,7 +654,7 @@ test("sending again does not break an embargo that was set meanwhile", async () 
   expect(await onTheWire()).toEqual([]);
 });
 
-test("a past embargo, a release that crossed a colleague's and a blank reason are each pointed out", async () => {
+test("a past embargo and a blank reason are pointed out, and a release that crosses a colleague's is refused", async () => {
   const [ana, ben] = await Promise.all([editorWith("Polls close."), arrive("ben", 1)]);
   await ana.page.locator("input[name=embargo]").fill("2020-01-06T09:30");
   await expect.poll(() => ben.page.locator("input[name=embargo]").inputValue()).not.toBe("");
@@ -674,12 +674,10 @@ test("a past embargo, a release that crossed a colleague's and a blank reason ar
 
   await ana.button("Send to the wire").click();
 
-  await ana.page.getByText(/ben signed this story off at the same time/).waitFor();
-  // His page may have told him too, in a dialog, if it looked only after hers had gone.
-  await ben.page.reload();
-  await ben.button("Wire").click();
-  await ben.button("Kill").nth(1).click();
-  await ben.page.getByLabel("Only this one").check();
+  await ana.page.getByText(/A colleague has just sent this story/).waitFor();
+  forgive(/status of 422/);
+  expect(await onTheWire()).toMatchObject([{ by: "ben" }]);
+  await ben.button("Kill").click();
   await ben.page.getByLabel("Reason").fill("  ");
   await failToSend(ben);
 });

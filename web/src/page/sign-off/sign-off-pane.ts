@@ -81,7 +81,10 @@ export class SignOffPane implements Pane {
   }
 
   #showState(): void {
-    const states = (this.#context.history.items ?? []).map(({ state }) => state);
+    // A stop of an item whose words nobody knows may be made up, so it says nothing of this story.
+    const states = (this.#context.history.items ?? [])
+      .filter(({ signOffs }) => signOffs.some(({ words }) => words))
+      .map(({ state }) => state);
     for (const place of [this.tags, this.narrowTags]) {
       const tags = stateTags(states, this.#hasUnsentChanges);
       if (place.textContent !== tags.map((tag) => tag.textContent).join("")) fill(place, ...tags);

@@ -21,6 +21,8 @@ export interface Approval {
   follows: string | undefined;
   words: Words | undefined;
   reason: string;
+  /** Has a first release refused if a colleague has sent the story meanwhile. */
+  onlyItem?: boolean;
 }
 
 /** The identities of the characters at the edges of some signed words, as `nonce:step:user`. */

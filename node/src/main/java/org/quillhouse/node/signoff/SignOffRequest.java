@@ -2,6 +2,7 @@ package org.quillhouse.node.signoff;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -37,7 +38,8 @@ record SignOffRequest(
     @Nullable String follows,
     @Nullable SignedText words,
     @Nullable String reason,
-    @Nullable Integer revision) {
+    @Nullable Integer revision,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean onlyItem) {
   /// Far more than the longest headline and note. It keeps a volume of the feed within 2 MB.
   private static final int MAX_RECORD_BYTES = 64 << 10;
 
@@ -50,6 +52,16 @@ record SignOffRequest(
       Json.MAPPER
           .readerFor(SignOffRequest.class)
           .without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
+
+  SignOffRequest(
+      SignOffKind kind,
+      Instant signedAt,
+      @Nullable String follows,
+      @Nullable SignedText words,
+      @Nullable String reason,
+      @Nullable Integer revision) {
+    this(kind, signedAt, follows, words, reason, revision, null);
+  }
 
   /// Makes the checks that depend on the body alone, and so fail for every attempt or for none.
   static SignOffRequest parse(byte[] body) {
@@ -166,7 +178,8 @@ record SignOffRequest(
             reasonOrEmpty(),
             proof == null ? null : proof.excerpt(),
             now,
-            rebuild);
+            rebuild,
+            follows == null ? onlyItem : null);
     if (proof != null) {
       checkEmbargo(signOff, proof.presentFields(), now);
       if (!DeskFields.mayBeLanguage(proof.fields().getOrDefault(DeskFields.LANGUAGE, "").strip())) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,28 @@ class SigningTest {
     assertThat(wire.node().statusOf(wire.next(UPDATE, first))).isEqualTo(422);
 
     assertThat(customer.idsAt(NOON)).containsExactly(first.id(), second.id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void ofTwoEditorsWhoSendAStoryAsItsOnlyItemAtOnceOneIsRefused(int write) {
+    var winner = new AtomicReference<SignOffSummary>();
+    FakeNode slow = wire.node().beforeWrite(write, () -> winner.set(wire.sign(onlyItem("ben", 0))));
+
+    assertThat(slow.statusOf(onlyItem("eve", 0))).isEqualTo(422);
+
+    assertThat(customer.idsAt(NOON)).containsExactly(winner.get().id());
+    wire.sign(wire.next(KILL, winner.get()));
+    assertThat(wire.node().statusOf(onlyItem("eve", 1))).as("after its kill").isEqualTo(200);
+    assertThat(wire.node().statusOf(wire.release("verdict"))).as("a separate item").isEqualTo(200);
+  }
+
+  private static Ask onlyItem(String editor, int second) {
+    return new Ask(
+        "verdict",
+        editor,
+        new SignOffRequest(
+            RELEASE, NOON.plusSeconds(second), null, FakeWire.WORDS, "", null, true));
   }
 
   /// Its writes are the filing, the claim and the offer. After those it has won.

@@ -87,6 +87,13 @@ class OpenApiTest {
         "post /api/customers",
         Map.of("name", "times", "purchase", bought, "push", "", "format", "ninjs"),
         200);
+    ApiUser.command(
+        cluster, "customer", "set", "gazette", "--subject", "15000000", "--desk", "Sport");
+    var admin = new ApiUser(cluster, node, token);
+    assertThat(admin.json("/reach?desk=sport&subject=15000000").toString())
+        .isEqualTo("{\"customers\":2,\"reached\":2,\"unbought\":[]}");
+    assertThat(admin.json("/reach?desk=sprot&language=").toString())
+        .isEqualTo("{\"customers\":2,\"reached\":1,\"unbought\":[\"desk\"]}");
     call("post /api/provider", Map.of("name", "The Agency"), 200);
     call("post /api/provider", Map.of("name", "A name that a proxy held up"), 428);
     ApiUser.command(cluster, "provider", "The New Agency");

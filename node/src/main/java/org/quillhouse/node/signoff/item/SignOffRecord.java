@@ -1,5 +1,6 @@
 package org.quillhouse.node.signoff.item;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
@@ -30,6 +31,7 @@ import tools.jackson.databind.ObjectReader;
 /// @param takenAt when a node took the request. That decides whether it came under an embargo, so
 ///   no `signedAt` can change that.
 /// @param rebuild the cluster's latest at that time
+/// @param onlyItem true if it is a first release that must not go out beside another live item
 public record SignOffRecord(
     int format,
     String id,
@@ -46,7 +48,8 @@ public record SignOffRecord(
     String reason,
     @Nullable ExcerptAnchors excerpt,
     Instant takenAt,
-    long rebuild) {
+    long rebuild,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean onlyItem) {
   public static final int FORMAT = 3;
 
   /// It has the same members, but was pushed with no record of that.
@@ -67,6 +70,28 @@ public record SignOffRecord(
           .without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
 
   public record Origin(String id, Instant signedAt) {}
+
+  public SignOffRecord(
+      int format,
+      String id,
+      String key,
+      String story,
+      String by,
+      Instant signedAt,
+      SignOffKind kind,
+      @Nullable String follows,
+      Origin origin,
+      int revision,
+      @Nullable SignedText words,
+      SortedMap<String, String> fields,
+      String reason,
+      @Nullable ExcerptAnchors excerpt,
+      Instant takenAt,
+      long rebuild) {
+    this(
+        format, id, key, story, by, signedAt, kind, follows, origin, revision, words, fields,
+        reason, excerpt, takenAt, rebuild, null);
+  }
 
   /// The hash of all that a request means, however it was spelled.
   ///

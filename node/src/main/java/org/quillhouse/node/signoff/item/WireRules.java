@@ -23,6 +23,7 @@ import org.quillhouse.sync.DeskFields;
 /// the ledger has grown, until it gives none.
 ///
 /// - A request has one verdict. Words are taken only if they follow their item's latest sign-off.
+/// - A first release that asks to be its story's only item is refused beside a live one.
 /// - A hold or a kill goes after whatever is latest. On a killed item it changes nothing.
 /// - Words leave an embargo by an entry of their own. Whatever was taken under the embargo, and
 ///   comes before that entry, withdraws them.
@@ -73,6 +74,7 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
     return Optional.of(
         objectionTo(filed.kind(), filed.follows(), item)
             .filter(_ -> filed.kind().hasWords())
+            .or(() -> objectionToSecondItem(signOffs, filed))
             .<WireEntry>map(it -> Refused.of(filed.key(), filed.by(), it))
             .orElseGet(() -> place(item, filed)));
   }
@@ -178,6 +180,16 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
         .filter(earlier -> !kind.mayFollow(earlier))
         .flatMap(
             earlier -> refusal("No %s can follow this %s.".formatted(kind.word(), earlier.word())));
+  }
+
+  private static Optional<HttpProblem> objectionToSecondItem(
+      SignOffs signOffs, SignOffRecord filed) {
+    boolean isSecond =
+        Boolean.TRUE.equals(filed.onlyItem())
+            && signOffs.histories().stream().anyMatch(it -> !it.all().isEmpty() && !it.isKilled());
+    return isSecond
+        ? refusal("A colleague has just sent this story. Look at that item, and update it.")
+        : Optional.empty();
   }
 
   private static Optional<HttpProblem> refusal(String detail) {
