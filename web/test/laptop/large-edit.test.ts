@@ -53,7 +53,8 @@ test("a clone's large paste over a selection is made again as one transaction", 
 
   rebaseInPlace(replica, { author: CLONE, number: 0 }, new Map([[CLONE, 0]]), SUCCESSOR, 0);
 
-  const [first] = replica.history.lacking((by) => (by === SUCCESSOR ? 0 : Infinity), Infinity);
+  const [note, first] = replica.history.editsOf(SUCCESSOR, 0, Infinity);
+  expect(note).toMatchObject({ kind: "annotation", body: "retyped 0" });
   expect(first?.stamp?.transactionSteps).toBe(400_006);
 });
 
