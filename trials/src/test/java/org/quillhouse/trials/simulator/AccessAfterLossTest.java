@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.PrivateIds;
 import org.quillhouse.sync.UserRole;
-import org.quillhouse.sync.laptop.LaptopException;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessPolicy;
@@ -453,12 +452,7 @@ class AccessAfterLossTest {
       scene
           .laptop(user)
           .machine
-          .open(
-              STORY,
-              _ -> {},
-              it ->
-                  isRetryable.put(
-                      user, it instanceof LaptopException failure && failure.isRetryable()));
+          .open(STORY, _ -> {}, it -> isRetryable.put(user, it.isRetryable()));
     }
     scene.settle();
 
