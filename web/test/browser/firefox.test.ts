@@ -1,8 +1,9 @@
 import type { Browser } from "puppeteer-core";
 import { afterAll, beforeAll, describe, expect, onTestFinished, test } from "vitest";
 import { FirefoxTab, launchFirefox } from "./support/firefox-tab";
-import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
+import { arrive, cluster, forgive, savedText, story, tokenOf } from "./support/fixtures";
 import { SocksProxy } from "./support/socks-proxy";
+import { hasRows, twoWithRows } from "./support/spreadsheet";
 import { UP_TO_DATE } from "./support/tab";
 import { asOneUndoStep } from "./support/undo-steps";
 
@@ -57,6 +58,36 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await ana.press("Control+Shift+Z");
     await ben.shows("PORTO: Twelve died");
     await ben.shows("URGENT: Train derails, 12 dead", ben.headline);
+  });
+
+  test("a table's cells stand in their columns, and a key goes into an empty or a missing one", async () => {
+    forgive(/inline style/);
+    await twoWithRows("Party|Votes|Share|Seats\n||41.2|31\nTory|9,850");
+    const ana = await open();
+    const cornerOf = (words: string) =>
+      ana.page.$eval(
+        'pierce/[aria-label="Story text"]',
+        (editor, words) => {
+          const cell = [...editor.querySelectorAll(".cell")].find((it) => it.textContent === words);
+          const { x, y } = cell?.getBoundingClientRect() ?? { x: 0, y: 0 };
+          return { x: Math.round(x), y };
+        },
+        words,
+      );
+    expect((await cornerOf("31")).x).toBe((await cornerOf("Seats")).x);
+
+    for (const [heading, row, figure] of [
+      ["Votes", "31", "12,400"],
+      ["Party", "31", "Labour"],
+      ["Seats", "Tory", "22"],
+    ] as const) {
+      await ana.page.mouse.click((await cornerOf(heading)).x + 30, (await cornerOf(row)).y + 10);
+      await ana.type(figure);
+    }
+    await ana.press("Shift+Tab");
+    await ana.type("32.7");
+
+    await hasRows("Party|Votes|Share|Seats\nLabour|12,400|41.2|31\nTory|9,850|32.7|22");
   });
 
   test("a delete leaves a colleague's word, and does not take the neighbour of a digit", async () => {

@@ -69,6 +69,44 @@ test("with Suggest on, figures go into an empty cell, a missing cell and a new r
   expect(await ana.editor.locator(".style-row").count()).toBe(5);
 });
 
+test.each([
+  ["a figure", "12,400"],
+  [
+    "a long cell",
+    "12,400 votes were counted by the morning, and more are still to come from the islands",
+  ],
+])(
+  "a colleague's suggestion at the end of %s is drawn in that cell, and moves no other",
+  async (_, cell) => {
+    const [ana] = await twoWithRows(table(LABOUR.replace("12,400", cell), TORY));
+    await ana.button("Suggest").click();
+    await ana.select(cell.slice(-6));
+    await ana.type("13,001");
+    await ana.says("Saved");
+    const dev = await arrive("dev", 0, { viewport: { width: 375, height: 760 } });
+    const boxes = () =>
+      dev.editor.evaluate((editor) => {
+        const all = [...editor.querySelectorAll(".cell, ins")];
+        const boxOf = (words: string) =>
+          all.findLast((it) => it.textContent === words)?.getBoundingClientRect();
+        const [suggested, share, below] = ["13,001", "41.2", "32.7"].map(boxOf);
+        return (
+          suggested && share && below && [suggested.right < below.left, share.left === below.left]
+        );
+      });
+
+    for (const words of ["Labour", "Tory", "41.2"]) {
+      await dev.editor.getByText(words).click();
+      await expect.poll(boxes).toEqual([true, true]);
+    }
+    await dev.caretAfter(cell.slice(-6));
+    for (const key of ["ArrowLeft", "ArrowLeft", "ArrowRight", "ArrowRight"]) {
+      await dev.press(key);
+      await expect.poll(boxes).toEqual([true, true]);
+    }
+  },
+);
+
 test("Enter adds a whole row, in which a colleague can type, and leaves the table from an empty last row", async () => {
   const [ana, ben] = await twoWithRows(RESULTS);
   await ana.caretAfter("Labour");

@@ -4,7 +4,7 @@ import { HeadlessWriter } from "./support/headless-writer";
 import { PROSE, TABLE, UndoOracle } from "./support/undo-oracle";
 import { Writing } from "./support/writing";
 
-const STORIES = Number(process.env.STORIES ?? 100);
+const STORIES = Number(process.env.STORIES ?? 150);
 const TURNS = 40;
 
 /** Two people with a text that neither can undo. Its lines with tabs are rows, and each sees the other's deeds at once. */
@@ -56,7 +56,7 @@ test.each([
 );
 
 test("all that one person did can be undone and redone with no notice, while another edits other paragraphs", async () => {
-  for (let story = 0; story < STORIES / 2; story++) {
+  for (let story = 0; story < STORIES; story++) {
     const own = `${TABLE}\n${PROSE}`;
     const { ana, ben, inTurn } = twoWith(`Ben's lines.\nA line between.\n${own}`);
     const random = new Writing(1_000_003 * Number(process.env.SEED) + story);

@@ -150,7 +150,7 @@ class StyledText {
   }
 }
 
-/** A widget whose spec has `words` takes their room in its cell. */
+/** A widget whose spec has `words` takes their room in its cell, and a little more for what sets it apart. */
 function drawnWords(view: EditorView): DrawnWords {
   const byPlace: { at: number; words: string }[] = [];
   for (const each of view.state.facet(EditorView.decorations))
@@ -160,7 +160,7 @@ function drawnWords(view: EditorView): DrawnWords {
       (at, _, { spec: { words } }) => void (words && byPlace.push({ at, words })),
     );
   return (from, to) =>
-    byPlace.reduce((all, { at, words }) => (from <= at && at <= to ? all + words : all), "");
+    byPlace.reduce((all, { at, words }) => (from <= at && at <= to ? `${all} ${words} ` : all), "");
 }
 
 function drawn({ from, to, style, value }: Span): Range<Decoration> {

@@ -23,7 +23,7 @@ const MAX_KNOWN_WIDTHS = 5_000;
 const LETTER_WIDTHS: readonly [RegExp, number][] = [
   [/[ijlI.,:;'’!| ]/, 0.32],
   [/[frt()-]/, 0.46],
-  [/[mwMW%@—\u2e80-\uffff]/, 1.02],
+  [/[\t\nmwMW%@—\u2e80-\uffff]/, 1.02],
   [/\p{Lu}/u, 0.78],
 ];
 
@@ -43,16 +43,21 @@ export interface Grid {
 export function gridOf(view: EditorView, rows: readonly Line[], drawnWords: DrawnWords): Grid {
   const widths: Width[] = [];
   const cells = rows.flatMap((row) => {
-    const own = cellsOf(row).slice(0, MAX_COLUMNS);
-    return own.flatMap(({ from, to }, column) => {
+    const ranges = cellsOf(row).slice(0, MAX_COLUMNS);
+    const last = ranges.length - 1;
+    return ranges.flatMap(({ from, to }, column) => {
       const words = row.text.slice(from - row.from, to - row.from);
       const drawn = drawnWords(from, to);
-      widths[column] = widened(widths[column], words + drawn);
-      const isLast = column === own.length - 1;
-      const end = isLast ? endOf(row) : to;
-      const boxes = from < end ? [box(column).range(from, end)] : [];
-      if (isLast) return boxes;
-      return [...boxes, gap(column, from === to && drawn !== "").range(to, to + 1)];
+      const own = widthOfWords(words + drawn);
+      const isLast = column === last;
+      // CodeMirror may leave a widget at a box's end outside it, under the next heading. So a cell with
+      // widgets has no box, or if it must wrap, one that goes on over its tab.
+      const wraps = drawn === "" || own.most >= WIDEST;
+      widths[column] = wider(widths[column], wraps ? own : { ...own, least: own.most });
+      if (isLast) return wraps && from < endOf(row) ? box(column).range(from, endOf(row)) : [];
+      if (wraps && drawn !== "") return box(column, "cell with-tab").range(from, to + 1);
+      const tab = gap(column).range(to, to + 1);
+      return wraps && from < to ? [box(column).range(from, to), tab] : tab;
     });
   });
   const edges = edgesOf(widths);
@@ -127,10 +132,14 @@ export function showCurrentCell(view: EditorView): void {
 /** Each key draws all the cells on the screen again, and nearly all read as they did. */
 const knownWidths = new Map<string, Width>();
 
-function widened(width: Width | undefined, text: string): Width {
+function widthOfWords(text: string): Width {
   const own = knownWidths.get(text) ?? widthFor(text);
   if (knownWidths.size >= MAX_KNOWN_WIDTHS) knownWidths.clear();
   knownWidths.set(text, own);
+  return own;
+}
+
+function wider(width: Width | undefined, own: Width): Width {
   return {
     least: Math.max(width?.least ?? 0, own.least),
     most: Math.max(width?.most ?? 0, own.most),
@@ -166,27 +175,19 @@ function edgesOf(widths: readonly Width[]): string[] {
 /** Further out than the side of any inline widget, and not as far as that of a mark which excludes its ends. */
 const AROUND_WIDGETS = 2e8;
 
-function sizeOf(column: number): string {
-  return `--size: calc(var(--edge${column + 1}) - var(--edge${column}))`;
-}
-
 /** It takes in any widget at its ends, which CodeMirror's `inclusive` does not. */
-function box(column: number): Decoration {
-  const mark = Decoration.mark({ class: "cell", attributes: { style: sizeOf(column) } });
-  return Object.assign(mark, { startSide: -AROUND_WIDGETS, endSide: AROUND_WIDGETS });
+function box(column: number, kind = "cell"): Decoration {
+  const style = `--size: calc(var(--edge${column + 1}) - var(--edge${column}))`;
+  const mark = Decoration.mark({ class: kind, attributes: { style } });
+  const sides = { startSide: -AROUND_WIDGETS, endSide: AROUND_WIDGETS };
+  return Object.assign(mark, kind === "cell" ? sides : { startSide: sides.startSide });
 }
 
 /**
  * It is no span, since Chromium types nothing into a span that holds a tab. An input method's letters
  * would get a node of their own, which CodeMirror loses at a table's start.
- *
- * @param hasWidgets whether it is the box of an empty cell's widgets, which may need to wrap
  */
-function gap(column: number, hasWidgets: boolean): Decoration {
-  const mark = Decoration.mark({
-    tagName: "cell-gap",
-    class: hasWidgets ? "cell-gap filled" : "cell-gap",
-    attributes: { style: hasWidgets ? sizeOf(column) : `tab-size: var(--edge${column + 1})` },
-  });
-  return hasWidgets ? Object.assign(mark, { startSide: -AROUND_WIDGETS }) : mark;
+function gap(column: number): Decoration {
+  const attributes = { style: `tab-size: var(--edge${column + 1})` };
+  return Decoration.mark({ tagName: "cell-gap", class: "cell-gap", attributes });
 }

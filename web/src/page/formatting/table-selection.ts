@@ -114,7 +114,7 @@ export function tableSelection(story: Story): Extension {
     EditorView.mouseSelectionStyle.of((view, press) => {
       const pressed = press.button === 0 && press.detail < 3 && pointedAt(view, press);
       if (!pressed || press.shiftKey) return null;
-      const isOnWords = (press.target as Element).closest(".cell") && !pressed.isBeside;
+      const isOnWords = pressed.cell.from < pressed.cell.to && !pressed.isBeside;
       if (press.detail === 2 && isOnWords) return null;
       let { from, to } = press.detail === 2 ? pressed.cell : { from: pressed.at, to: pressed.at };
       return {
@@ -137,7 +137,10 @@ export function tableSelection(story: Story): Extension {
         if (!pointed || !main.empty) return;
         const { cell, at } = pointed;
         const isThere = cell.from <= main.head && main.head <= cell.to;
-        if (!isThere || cell.column !== cellSelection(view.state).column)
+        // A mouse has placed the caret at its press, and a colleague may have moved the rows since.
+        if (
+          isThere ? cell.column !== cellSelection(view.state).column : event.pointerType !== "mouse"
+        )
           view.dispatch(selectingCell({ ...cell, from: at, to: at }, "select.pointer"));
       },
     }),
