@@ -45,7 +45,14 @@ If two laptops of one writer reword at once, the higher revision counts, and the
 | 3,092, seed 3 | A thread that was emptied after an early acceptance counted as accepted, so Undo refused to fill it again. |
 | 10,949, seed 3 | With one count for both kinds of answer, a new rejection was announced as the old acceptance. |
 
-`suggestion-oracle.test.ts` drives two people in Chromium against three nodes. Its oracle knows only four figures and sets of places.
+After those fixes it passed 12,000 cases of seed 3. The suite runs 600. Its acceptances are a stand-in for the node's, and where a crossing acceptance covers words that the writer
+had taken back, it checks only that he is told.
+
+`suggestion-oracle.test.ts` drives two people in Chromium against three nodes, in turn and online. Its oracle knows only four figures and sets of places. On the code from before it failed at its first step, a move.
+It has passed 14 steps of seed 1, and 30 steps each of seeds 2 to 7, and found nothing new.
+
+Of the 22 cases in `suggestion-rules.test.ts`, 19 failed on the code from before. Two of the others guard against refusing too much. The third, a comment after Keep, had passed by comparing words.
+This decision, [the caret's side](a-caret-has-a-side.md) and [the check](a-check-is-of-one-wording.md) together added 2,291 lines to the product and deleted 836, so the rules are longer than the cases were.
 
 ## What is worse
 

@@ -42,6 +42,8 @@ A comment names only its two ends, and deleted characters lie between them that 
 | 8,349, seed 2 | A colleague pasted words into the passage and moved them on, all before the comment was made. | The oracle had looked only at characters that still stood. |
 | 1,036, seed 2, once partly deleted passages were followed | A restore typed its words on both sides of their originals, so its own note applied to its copy again, and took in a neighbour. | **A real fault.** A copy is now followed piece by piece. |
 
+After the last fix it passed 3,000 cases of seed 2, which is fewer than it took to find two of these. The suite runs 600. We did not run it on the code from before.
+
 Inner copies cannot simply be ignored. A figure that is deleted digit by digit, and brought back so, has a note for each digit, and only two of those have an end.
 
 ## What it costs

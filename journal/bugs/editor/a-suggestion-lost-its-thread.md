@@ -2,7 +2,7 @@
 
 **Found by** an independent tester, in Chromium against three real nodes.
 
-**How it showed.** After a reply, the writer's next keys made a rival suggestion. A reply that was begun while he typed said "Rejected by" him, and an empty reply box vanished with the keys that followed.
+**How it showed.** After a reply, the writer's next keys made a rival suggestion. A reply that was begun while he typed said "Rejected by" him, and an empty reply box vanished with the keys that followed. The rival suggestions were seen in release 0.3.0. We reproduced the lost reply, on the code that followed it.
 
 **Cause.** Each key withdrew the suggestion and started another.
 

@@ -182,25 +182,33 @@ test("after the upgrade of a cluster that f886e63a had restored, customers get n
   await expectListsAndPurchases(cluster);
 });
 
-test("the suggestions that 42f9f8a8 stored, in a node and in a browser, are accepted with a card each", async () => {
-  const { stores } = unpack("42f9f8a8-suggestions");
-  const cluster = start(stores.cluster);
-  await cluster.ready();
-  cluster.command("cluster", "recover", "--trust-copy", "n1", "n2", "n3");
-  await new Api(tokenOf(cluster, "eve", "editor")).text("stories/mayor/text");
-  const machine = await Machine.start({ storageState: stores.browser });
-  const cleo = await machine.visit(`${cluster.node(0).url}/stories/mayor`);
-  await cleo.says("Saved");
-  await cleo.button(/^Comments/).click();
+// Release 0.2 did not record what a writer had seen, so each of its suggestions opens a card.
+test.each([
+  ["42f9f8a8-suggestions", 2],
+  ["f886e63a", 1],
+])(
+  "the suggestions in %s, from a node and from a browser, are accepted with %i cards",
+  async (name, cards) => {
+    const { stores } = unpack(name);
+    const cluster = start(stores.cluster);
+    await cluster.ready();
+    cluster.command("cluster", "recover", "--trust-copy", "n1", "n2", "n3");
+    await new Api(tokenOf(cluster, "eve", "editor")).text("stories/mayor/text");
+    const machine = await Machine.start({ storageState: stores.browser });
+    const cleo = await machine.visit(`${cluster.node(0).url}/stories/mayor`);
+    await cleo.says("Saved");
+    await cleo.button(/^Comments/).click();
 
-  for (const word of ["innocent", "14"]) {
-    const thread = cleo.page
-      .getByRole("article")
-      .filter({ has: cleo.page.locator("ins", { hasText: word }) });
-    await thread.locator(".outcome:not([aria-disabled]) .primary").click();
-    await thread.waitFor({ state: "detached" });
-  }
+    for (const word of ["innocent", "14"]) {
+      const thread = cleo.page
+        .getByRole("article")
+        .filter({ has: cleo.page.locator("ins", { hasText: word }) });
+      await thread.locator(".outcome:not([aria-disabled]) .primary").click();
+      await thread.waitFor({ state: "detached" });
+    }
 
-  await cleo.shows("The mayor is not innocent\nPolice said 14\nEnds");
-  await expect.poll(() => cleo.cardCount()).toBe(2);
-}, 180_000);
+    await cleo.shows("The mayor is not innocent\nPolice said 14\nEnds");
+    await expect.poll(() => cleo.cardCount()).toBe(cards);
+  },
+  180_000,
+);

@@ -63,7 +63,8 @@ describe("a suggestion stays its writer's", () => {
     await reject(ana);
     dev.proxy.mend();
     await told(dev, "ana rejected your suggestion before your last change to it arrived.");
-    await offers(ana, " The driver fled.");
+    await dev.type(" Ends.");
+    await offers(ana, " The driver fled. Ends.");
 
     await reject(ana);
 
