@@ -1323,3 +1323,35 @@ An independent tester, who wrote none of the product or these changes, read the 
 | `PushPermitsTest`, `ZooKeeperSecurityTest`, `RevocationTest`, `RestoredRestrictionTest`, `ScriptedCluster`, `EmbargoesTest`, `DeliveryTest`, `review-cost.test.ts`, `true-messages.test.ts` | Stricter |
 | `OverloadFault` | The same 86 MB, refusal and five seconds |
 | All others | As strict: moved helpers, new arguments, waits for a condition, and expected failures that now must pass |
+
+### Changed for 0.4.0
+
+The same tester read each hunk that took a line from a test as it landed, and did not run those tests. `TurnModelTest`, `TurnTakerTest` and the new harness of `own-suggestions.test.ts` were not read.
+
+| Change | Verdict |
+| --- | --- |
+| `RemovedUserTest`'s scenes of a restore became `AccessAfterLossTest` and an oracle | Stricter. The scenes that demanded a stand-in or a returned grant now demand a closed story, and six expected failures must pass. |
+| `RestoredRestrictionTest` no longer has "a repeated removal is recorded, once" | Sound. That was how an operator shut out a lost grant, which now never counts. |
+| Tests that rebuild every shard pass `--keep-tokens` | As strict about their subjects. They no longer run the default, which has its own test, and [held on real nodes](rules-tried-in-0.4.0.md). |
+| `ReplacementTest`, `HttpPutTest`, `RestrictedStoryTest` and others send tags, or demand 428 | As strict, about a rule that changed on purpose. `HeavyStoryPutTest`'s four expected failures now must pass in `ReplacementTest`. |
+| `aRobotThatRepeatsItsFile…` and its twin in `PatchTest` let repeats add to the story | **Looser, with a good reason.** Storing nothing was what let a held-up write land. The counts are still exact. |
+| `GivenUpListTest` is gone | Sound. It wrote below the code that now orders lists. `LinearizableListsTest` strands the same change. |
+| `EntitlementTest`'s two expected failures demand a hold, and not the correction | Sound. The correction would be unbought words for anybody who did not have the item. The hold's revision and its lack of words are demanded. |
+| `WireAfterLossTest`: 410 for 422, 404 for 410, and a stop under a new id | As strict. Each is still exact, and the loser is still in no list. |
+| `CustomersAfterRestoreTest` lets an outsider's made-up kill be taken | **Narrower than the expected failure**, which demanded 404. Refusing could block a real kill. It demands that the story gets no state. |
+| `UnawareNodeTest` | Stricter. The cut-off node takes nothing at once, where it had 2 s. |
+| A quarter of the simulator's seeds let a lone node take edits | Sound. It keeps scenes that the new wait makes rare, and the oracles are the same. |
+| `ClonedLaptop` allows a permanent refusal if the laptop has a backup | **Looser, with a good reason.** Stopping is the rule's answer there, and its words are still accounted for. |
+| `WatchersTest` no longer demands that a denial deletes `.unreadable-N` | Sound. That file is now made only with unsaved edits, which a denial never erases. It demands that the copy goes. |
+| The table's and undo's tests in the browser | As strict. Those that demanded garbled words with a card now demand unchanged words with a notice. |
+| Comments follow only a real cut and paste | As strict. The cases that guessed by words went with that guess. |
+| `undo-rule.test.ts` went from 150 stories to 100 and 50 | It was **looser**, to save time. Both are back at 150. |
+| `LiveHeapTest` adds all that was lent during a histogram to its bound | **Looser.** One loan could rightly fail it, but many small ones now excuse their sum, and not their peak. |
+| `ArchiveTest.aStoryThatNoNodeCanLoad…` waits until all three homes have written | **Looser.** The scene that it met by chance is a real stall. That is now listed, with `UnloadableAfterRestartTest` as its expected failure. |
+| "a tab that stands still" runs on a scripted clock | As strict about the rule. No real event loop stands still in it. |
+| `EmptyMemberTest`, `GreedySearcherTest`, and sleeps that became waits for a frame | As strict. The limits are the same. |
+| `LateWriteTest` lets its lone node take edits | As strict. It keeps the scene that the new wait makes rare, so the open bug still shows. |
+| `sign-off.test.ts` demands that a crossing release is refused, and `paste.test.ts` that unlike digits stay apart | Stricter. Both had demanded only a warning. |
+| `SimulationTest` runs 5,000 seeds on any machine | Stricter on small machines |
+
+The tester's own changes to trials/promises are [listed with their run](rules-tried-in-0.4.0.md#the-independent-check). Three of them excuse something, and they have had no second reader.

@@ -3,7 +3,7 @@ const { createHmac } = require('node:crypto');
 const { once } = require('node:events');
 const http = require('node:http');
 const { text: bodyOf } = require('node:stream/consumers');
-const { Service, quillhouse } = require('./processes');
+const { Service, command, quillhouse } = require('./processes');
 const { fact, record } = require('./record');
 const { Random, each, now, range, sleep, within } = require('./util');
 
@@ -19,7 +19,22 @@ function isSigned({ 'webhook-id': id, 'webhook-timestamp': timestamp, 'webhook-s
   return signatures.split(' ').includes(`v1,${createHmac('sha256', key).update(`${id}.${timestamp}.${body}`).digest('base64')}`);
 }
 
+/** A customer's receiver. Gives its URL. */
+async function receive(take) {
+  const server = http.createServer((request, response) => bodyOf(request).then(body => take(request.headers, body, response), () => response.destroy()));
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  return `http://127.0.0.1:${server.address().port}/`;
+}
+
+/** Takes a push, and adds it to `pushes` as confirm.js wants it. */
+const noteIn = pushes => (headers, body, response) => {
+  pushes.push({ id: headers['webhook-id'], at: now(), hasWords: JSON.parse(body).pubStatus === 'usable' });
+  response.end();
+};
+
 class Buyer {
+  /** Once it is set, pushes are a restored cluster's, and are noted there. */
+  divertedTo;
   /** While it is set, pushes get no answer. */
   isDead = false;
   #cursor;
@@ -30,11 +45,11 @@ class Buyer {
   }
 
   async subscribe() {
-    const server = http.createServer((request, response) => bodyOf(request).then(body => this.#take(request.headers, body, response), () => response.destroy()));
-    await once(server.listen(0, '127.0.0.1'), 'listening');
+    const url = await receive((...push) => (this.divertedTo ? noteIn(this.divertedTo)(...push) : this.#take(...push)));
     const terms = Object.entries(this.entry.terms).flatMap(([field, values]) => [`--${field}`, ...values]);
-    const printed = await quillhouse('customer', 'set', this.entry.name, '--dir', this.desk.cluster.dir, ...terms, '--push', `http://127.0.0.1:${server.address().port}/`);
-    this.secret = JSON.parse(printed).secret;
+    const set = ['customer', 'set', this.entry.name, '--dir', this.desk.cluster.dir, '--push', url];
+    this.secret = JSON.parse(await quillhouse(...set, ...terms)).secret;
+    if (terms.length > 0) fact('N84', `customer set drops all the terms of ${this.entry.name} without --all`, (await command(set)).status === 0, false);
   }
 
   /** One push in fifty is turned down, and so must come again. */
@@ -127,4 +142,4 @@ function deliveryRounds(desk) {
   };
 }
 
-module.exports = { deliveryRounds, finishDelivery, startDelivery };
+module.exports = { deliveryRounds, finishDelivery, noteIn, receive, startDelivery };

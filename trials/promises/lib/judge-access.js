@@ -10,7 +10,9 @@ function judgeAccess(record, { check }) {
 
   const changesOf = groupBy(callsOf(record, 'set-access'), change => change.story);
   for (const change of answered('set-access')) {
-    const hasRival = changesOf.get(change.story).some(other => other !== change && other.step === change.step && !other.isStale);
+    const rivals = changesOf.get(change.story).filter(other => other !== change && other.step === change.step && !other.isStale);
+    const hasRival = rivals.some(({ status }) => status !== 412);
+    if (change.status === 200 && !change.isStale) check('N62', !rivals.some(({ status }) => status === 200), () => `${told(change)}, and so did another change with its tag`, 0);
     check('N62', change.status === 412 ? change.isStale || hasRival : change.status === 200 && !change.isStale, () => `${told(change)} with ${change.isStale ? 'a stale' : 'the latest'} tag`);
   }
   for (const read of answered('access')) {

@@ -9,9 +9,9 @@ const IN_FLIGHT_MS = 1000;
 const HOLD_WAIT_MS = 5000;
 
 /** Whether a sign-off is for a customer with these terms, if just the words for which `isOut` holds have gone out. */
-function isFor(terms, entry, known, isOut) {
+function isFor(terms, entry, known, isOut, amends = known.mayAmend) {
   const isBought = !isStop(entry) && Object.entries(terms).every(([field, values]) => values.includes(entry.fields[field]));
-  return isBought || (entry.kind !== 'update' && known.wordsBefore(entry).some(words => isOut(words) && isFor(terms, words, known, isOut)));
+  return isBought || (amends(entry) && known.wordsBefore(entry).some(words => isOut(words) && isFor(terms, words, known, isOut, amends)));
 }
 
 function judgeEntitlement({ name: who, terms, listed, pushed, fetched, completeAt }, known, check) {
@@ -49,18 +49,17 @@ function judgePushes({ name: who, pushed }, known, check) {
   }
 }
 
-/** Whether the customer's next push of the item was a hold, after these words could have waited for the records' homes. */
+/** Whether the customer's next push of the item was a hold that can have waited 5 s for the records' homes. */
 function gaveWayToHold(words, pushed, known, record) {
   const next = pushed.find(({ id }) => known.after(words).includes(known.byId.get(id)));
-  if (known.byId.get(next?.id)?.kind !== 'hold') return false;
-  const out = Math.max(words.sent, words.embargo ?? 0);
-  return next.at - out >= HOLD_WAIT_MS && mayHaveLackedTwoHomes(record, out, next.at);
+  const hold = known.byId.get(next?.id);
+  return hold?.kind === 'hold' && next.at - hold.sent >= HOLD_WAIT_MS && mayHaveLackedTwoHomes(record, Math.max(words.sent, words.embargo ?? 0), next.at);
 }
 
 function judgeCompleteness({ name: who, terms, listed, pushed, completeAt }, known, record, check) {
   const isOut = words => known.goesOut(words) && !known.mayStillHold(words, completeAt, completeAt);
   const [wasListed, wasPushed] = [listed, pushed].map(got => new Set(got.map(({ id }) => id)));
-  for (const entry of known.taken.filter(each => each.acknowledged < completeAt && isOut(each) && isFor(terms, each, known, isOut))) {
+  for (const entry of known.taken.filter(each => each.acknowledged < completeAt && isOut(each) && isFor(terms, each, known, isOut, known.mustAmend))) {
     check(32, wasListed.has(entry.id), () => `${name(entry)} was never listed to ${who}`);
     const wasStopped = () => wasPushed.has(known.killOf(entry)?.id) || gaveWayToHold(entry, pushed, known, record);
     check(32, wasPushed.has(entry.id) || (!isStop(entry) && wasStopped()), () => `${name(entry)}, acknowledged at ${seconds(entry.acknowledged)}, was never pushed to ${who}`);

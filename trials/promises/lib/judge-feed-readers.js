@@ -48,20 +48,26 @@ function judgeListsByAfter(record, known, check) {
 function judgeChangingTerms(record, known, check) {
   const { switcherPolls: polls } = record;
   const terms = [{ sent: 0 }, ...callsOf(record, 'terms')];
-  const [listed, owed] = [new Set(), new Set()];
+  const listed = new Map();
+  /** Whether these words can have come to it only by a purchase that was made after `next`. */
+  const cameLate = (words, next) => terms.slice(1).some(({ desk, sent, answered }) => desk === words.fields.desk && !(answered < next.sent) && sent < listed.get(words));
   for (const { node, asked, answered, items } of polls) {
     const desks = terms.filter(({ sent }, i) => sent < answered && !(terms[i + 1]?.answered < asked)).map(({ desk }) => desk);
     for (const entry of items.map(({ id }) => known.byId.get(id)).filter(Boolean)) {
       const how = `was listed by ${node} at ${seconds(asked)} to a buyer of ${desks}`;
       judgeGiven(entry, { how, answered }, record, known, check);
-      if (entry.kind === 'update' || !entry.answer.follows) check('N54', desks.includes(undefined) || desks.includes(entry.fields.desk), () => `${name(entry)} ${how}, and is for ${entry.fields.desk}`);
-      listed.add(entry);
-      for (const next of isStop(entry) ? [] : known.after(entry)) owed.add(next);
+      if (!known.mayAmend(entry)) check('N54', desks.includes(undefined) || desks.includes(entry.fields.desk), () => `${name(entry)} ${how}, and is for ${entry.fields.desk}`);
+      if (!listed.has(entry)) listed.set(entry, answered);
     }
   }
   const last = polls.findLast(poll => !poll.more && poll.delayed === 0);
-  for (const entry of [...owed].filter(next => next.kind !== 'update' && next.acknowledged < last?.asked && known.goesOut(next) && !known.mayStillHold(next, last.asked, last.answered))) {
-    check('N54', listed.has(entry), () => `${name(entry)} never reached a customer who had the words, and then changed desks`);
+  const isDue = next => known.mustAmend(next) && next.acknowledged < last?.asked && known.goesOut(next) && !known.mayStillHold(next, last.asked, last.answered);
+  for (const entry of known.taken.filter(isDue)) {
+    const had = known.wordsBefore(entry).filter(words => listed.has(words));
+    if (had.length === 0) continue;
+    // With older words, a new buyer is owed only the last of what has followed them.
+    const isPassedOver = had.every(words => cameLate(words, entry)) && known.after(entry).some(next => known.mayAmend(next) && listed.has(next));
+    check('N54', listed.has(entry) || isPassedOver, () => `${name(entry)} never reached a customer who had the words, and then changed desks`);
   }
 }
 

@@ -57,8 +57,23 @@ function judgeRows(record, check) {
   }
 }
 
+/** Of the PATCHes with one tag just one wins, and a loser is never seen. */
+function judgeRivalFields(record, check) {
+  const readsOf = byStory(callsOf(record, 'fields').filter(({ status }) => status === 200));
+  for (const [story, writes] of byStory(callsOf(record, 'set-fields'))) {
+    for (const write of writes.filter(isAnswer)) {
+      const rivals = writes.filter(other => other !== write && other.tag === write.tag);
+      if (write.status === 200) check('N39', !rivals.some(({ status }) => status === 200), () => `${told(write)}, and so did another PATCH with its tag`);
+      if (write.status === 200) continue;
+      check('N39', write.status === 412 && rivals.some(other => other.status !== 412 && other.sent < write.answered), () => `${told(write)} with no cause`);
+      const [[field, value]] = Object.entries(write.fields);
+      check('N39', !readsOf.get(story).some(read => read.got[field] === value), () => `${told(write)}, and its ${field} was read all the same`, 0);
+    }
+  }
+}
+
 function judgeFields(record, check) {
-  for (const calls of byStory(callsOf(record, 'fields').filter(isAnswer)).values()) {
+  for (const calls of byStory([...callsOf(record, 'fields').filter(isAnswer), ...callsOf(record, 'set-fields').filter(({ status }) => status === 200)]).values()) {
     for (const call of calls) {
       const { status, got, fields = {} } = call;
       const isWhole = status === 200 && got.slug === got.byline && got.slug === got.dateline && `${got.subjects}` === (got.slug && `2${got.slug.padStart(7, '0')}`) && got.desk === '';
@@ -70,7 +85,7 @@ function judgeFields(record, check) {
 }
 
 function judgeRobots(record, { check }) {
-  for (const judge of [judgeLines, judgeRows, judgeFields]) judge(record, check);
+  for (const judge of [judgeLines, judgeRows, judgeFields, judgeRivalFields]) judge(record, check);
 }
 
 module.exports = { judgeRobots };

@@ -11,6 +11,9 @@ const PUB_STATUS = { hold: 'withheld', kill: 'canceled' };
 const isStop = ({ kind }) => kind === 'hold' || kind === 'kill';
 const name = entry => `${entry.story}: the ${entry.kind} "${entry.reason}"`;
 const revisionOf = entry => entry.answer.revision;
+/** A backup may lack the verdict of a stop that was unanswered when it began. A restore then repeats that under a new id, above its old revision. */
+const isRepeat = (item, entry, covers) => Boolean(covers) && isStop(entry) && !(entry.acknowledged < covers)
+  && item.kind === entry.kind && item.uri === entry.answer?.uri && item.revision > revisionOf(entry);
 const endOfBackup = (backups, covers) => backups.find(({ began }) => began === covers).ended;
 
 /** The least and the most that the median of the nodes' clocks can have read between two times. */
@@ -26,6 +29,7 @@ function study(book) {
   const taken = book.signOffs.filter(entry => entry.id);
   const items = groupBy([...taken].sort((a, b) => revisionOf(a) - revisionOf(b)), entry => entry.answer.uri);
   const last = new Map(book.lists.filter(list => !list.covers).flatMap(list => list.signOffs).map(item => [item.id, item]));
+  const reasonOf = new Map(book.lists.flatMap(list => list.signOffs).map(({ id, reason }) => [id, reason]));
   const firstListed = new Map();
   for (const { answered, items: listed } of book.polls.filter(poll => !poll.covers)) for (const { id } of listed) firstListed.set(id, Math.min(answered, firstListed.get(id) ?? Infinity));
   const lineOf = entry => items.get(entry.answer?.uri) ?? [];
@@ -39,12 +43,19 @@ function study(book) {
   const staysIn = entry => isWithdrawn(entry) || (mayBeWithdrawn(entry) && last.get(entry.id)?.withdrawn === true);
   const goesOut = entry => !mayBeWithdrawn(entry) || last.get(entry.id)?.withdrawn === false;
   const wordsBefore = entry => lineOf(entry).filter(other => !isStop(other) && revisionOf(other) < revisionOf(entry));
+  const byId = new Map(taken.map(entry => [entry.id, entry]));
+  /** Whether it goes to all who had earlier words. An update does so only in place of such words that `wasReplaced` under embargo. */
+  const amends = (entry, wasReplaced) => {
+    const before = byId.get(entry.answer.follows);
+    return Boolean(entry.answer.follows) && (entry.kind !== 'update' || (Boolean(before) && wasReplaced(before) && amends(before, wasReplaced)));
+  };
   return {
-    taken, items, last, firstListed, after, mayHaveEnded, mayStillHold, isWithdrawn, mayBeWithdrawn, staysIn, goesOut, wordsBefore,
-    byId: new Map(taken.map(entry => [entry.id, entry])),
+    mustAmend: entry => amends(entry, staysIn),
+    mayAmend: entry => amends(entry, words => !goesOut(words)),
+    taken, byId, items, last, firstListed, after, mayHaveEnded, mayStillHold, isWithdrawn, mayBeWithdrawn, staysIn, goesOut, wordsBefore,
     byReason: new Map(book.signOffs.map(entry => [entry.reason, entry])),
     /** After a loss, a stop of an item that is not known to be out is listed without its reason. A node may repeat it under a new id. */
-    bareStop: (item, isKnownOut) => taken.find(entry => (entry.id === item.id || entry.reason === last.get(item.id)?.reason) && isStop(entry)
+    bareStop: (item, isKnownOut) => taken.find(entry => (entry.id === item.id || entry.reason === reasonOf.get(item.id)) && isStop(entry)
       && item.reason === '' && !item.fields?.slug && !item.fields?.headline && !wordsBefore(entry).some(isKnownOut)),
     killOf: entry => lineOf(entry).find(other => other.kind === 'kill'),
     isSecret: entry => isStop(entry) && Boolean(entry.id) && wordsBefore(entry).every(staysIn),
@@ -99,7 +110,7 @@ function judgeLists({ lists, backups }, known, check) {
     const promise = covers ? 24 : 18;
     for (const item of listed) {
       const entry = byReason.get(item.reason);
-      check(promise, entry && !entry.answeredWith && (entry.id ?? item.id) === item.id, () => `${story} lists "${item.reason}" as ${item.id}, which nobody was told`, 0);
+      check(promise, entry && !entry.answeredWith && ((entry.id ?? item.id) === item.id || (isRepeat(item, entry, covers) && !listed.some(({ id }) => id === entry.id))), () => `${story} lists "${item.reason}" as ${item.id}, which nobody was told`, 0);
       check(promise, !/^422/.test(entry?.refused), () => `${name(entry)} is in its story's list, though it was refused`, 0);
     }
     for (const entry of signOffsOf.get(story)?.filter(each => each.acknowledged < (covers ?? Infinity)) ?? []) {
@@ -158,7 +169,7 @@ function judgePolls(book, known, check) {
       const isOut = words => (covers ? !mayStillHold(words, words.sent, words.acknowledged) || known.firstListed.get(words.id) < covers : !mayStillHold(words, asked, answered));
       for (const item of items) {
         const entry = known.byReason.get(item.reason) ?? (covers && known.bareStop(item, words => words.acknowledged < covers && isOut(words)));
-        const isAsTold = entry && (!entry.id || (entry.id === item.id && revisionOf(entry) === item.revision && entry.answer.uri === item.uri)) && entry.kind === item.kind;
+        const isAsTold = entry && (!entry.id || isRepeat(item, entry, covers) || (entry.id === item.id && revisionOf(entry) === item.revision && entry.answer.uri === item.uri)) && entry.kind === item.kind;
         check(18, isAsTold && (!entry.fields || (item.words === sha256(entry.text) && !differ(item.fields, entry.fields))), () => `${who} was given "${item.reason}" as ${item.id}, which is not what was approved`, 0);
         missing.delete(entry);
         if (entry) judgeGiven(entry, { how: `was listed by ${node}`, answered, covers, logins: item.logins, slug: item.fields?.slug }, book, known, check);

@@ -19,17 +19,22 @@ function wasHarmed({ faults }, { node, asked, answered }) {
   return last !== undefined && (last.at > asked || !['start', 'SIGCONT'].includes(last.what));
 }
 
-/** Whether a line was cut, or two nodes were dead or paused at once, at any moment between two times. */
-function mayHaveLackedTwoHomes({ faults }, from, to) {
-  const away = new Set();
-  let isCut = false;
-  for (const { what, node, at } of faults.filter(fault => fault.at < to)) {
-    if (at > from && (isCut || away.size > 1)) return true;
-    if (node === undefined) isCut = what === 'cut';
+/** Whether a running node lacked nodes of two racks, dead, paused or cut from it, at any moment between two times. */
+function mayHaveLackedTwoHomes({ faults, about: [{ nodes: rackOf }] }, from, to) {
+  const [hostOf, away] = [new Map(), new Set()];
+  let cuts = [];
+  const isCut = (one, other) => cuts.some(({ senders, receivers }) => senders.includes(hostOf.get(one)) && receivers.includes(hostOf.get(other)));
+  const racksLackedBy = node => new Set([...hostOf.keys()].filter(other => away.has(other) || isCut(node, other) || isCut(other, node)).map(other => rackOf[other]));
+  const isLacking = () => [...hostOf.keys()].some(node => !away.has(node) && racksLackedBy(node).size > 1) || away.size === hostOf.size;
+  for (const fault of faults.filter(({ at }) => at < to)) {
+    const { what, node, host, at } = fault;
+    if (at > from && isLacking()) return true;
+    if (node === undefined) cuts = what === 'cut' ? [...cuts, fault] : [];
     else if (['start', 'SIGCONT'].includes(what)) away.delete(node);
     else away.add(node);
+    if (host) hostOf.set(node, host);
   }
-  return isCut || away.size > 1;
+  return isLacking();
 }
 
 module.exports = { INDEX_LAG_MS, callsOf, clip, differ, isAnswer, isInCalm, mayHaveLackedTwoHomes, told, tries, wasHarmed };

@@ -1,11 +1,13 @@
-// Two disks of a shard are lost with sign-offs that only they have. An operator runs `cluster recover`, editors go on, and one disk then comes back.
+// Two disks of a shard are lost with sign-offs that only they have. An operator runs `cluster recover`, editors go on, an admin confirms, and one disk then comes back.
 // Saved edits are rightly lost, so this has a cluster and a book of its own (promises 18, 19 and D12).
 const fs = require('node:fs');
 const { Cluster } = require('./cluster');
+const { confirmLoss, restrictStories } = require('./confirm');
 const { readWire } = require('./customers');
+const { noteIn, receive } = require('./delivery');
 const { Desk } = require('./desk');
 const { Host } = require('./laptops');
-const { command } = require('./processes');
+const { Service, command, quillhouse } = require('./processes');
 const { fact, record } = require('./record');
 const { Random, each, now, sleep } = require('./util');
 const { hireEditors } = require('./wire');
@@ -17,7 +19,7 @@ const SCENES = EMBARGOES_MS.flatMap(embargo => [[], ['kill'], ['hold'], ['update
   .flatMap(lost => [undefined, 'correction', 'kill'].map(later => ({ embargo, lost, later }))));
 
 async function loseAndRebuild(desk, name, random, lostOf) {
-  const { book, cluster, editors, network } = desk;
+  const { book, cluster, editors, network, pushes } = desk;
   const scenes = await each(SCENES, async (scene, i) => {
     const [story, editor, rival] = [`${name}-${i}`, editors[i % 4], editors[(i + 1) % 4]];
     await editor.laptop.open(story);
@@ -30,6 +32,7 @@ async function loseAndRebuild(desk, name, random, lostOf) {
   });
   const [survivor, ...homes] = random.shuffle(await cluster.homesOf(scenes[0].story));
   const [behind, lost] = [cluster.rack(survivor.rack), lostOf(homes)];
+  const stories = await restrictStories(cluster, `${name}-restricted`, [survivor, ...homes]);
   const loss = { safe: now() };
   book.losses.push(loss);
   await sleep(5000);
@@ -51,8 +54,9 @@ async function loseAndRebuild(desk, name, random, lostOf) {
     if (status !== 0) fact('D12', `${node.name} is asked for a story that has lost two disks`, status, 503);
   }
   loss.rebuilding = now();
-  const { status, stdout, stderr } = await command(['cluster', 'recover', '--dir', cluster.dir]);
+  const { status, stdout, stderr } = await command(['cluster', 'recover', '--dir', cluster.dir, '--keep-tokens']);
   fact('D12', 'cluster recover', status === 0 || stdout + stderr, true);
+  fact('N83', 'cluster recover names confirm', /quillhouse confirm/.test(stdout + stderr), true);
   fact('D12', 'every shard has three copies within 90 s of a rebuild', await cluster.whole(90_000), true);
   loss.rebuilt = now();
 
@@ -62,6 +66,8 @@ async function loseAndRebuild(desk, name, random, lostOf) {
     const [item] = (await editor.get(story, 'sign-offs'))?.items ?? [];
     if (item && item.state !== 'killed') await editor.signOff(story, later, { id: [item.latest].flat()[0] }, await editor.draft(story, later));
   });
+
+  await confirmLoss(cluster, { label: `${name}-rebuild`, book, stories, safe: loss.safe, since: loss.rebuilt, pushes });
 
   await homes[0].kill();
   await homes[0].rollBack();
@@ -78,8 +84,10 @@ async function rebuild(network) {
   const cluster = await Cluster.init('rebuilt', 'w', 6, network, { replaceAfter: '1h' });
   await cluster.startAll();
   await cluster.whole(120_000);
-  const desk = Object.assign(new Desk(), { book, cluster, network, side: new Host('rebuilt-side', cluster) });
+  const desk = Object.assign(new Desk(), { book, cluster, network, pushes: [], side: new Host('rebuilt-side', cluster) });
   record.rebuilds.push(book);
+  await quillhouse('customer', 'set', 'sports', '--dir', cluster.dir, '--desk', 'sport', '--push', await receive(noteIn(desk.pushes)));
+  const deliverer = new Service('rebuilt-deliverer', 32, ['deliver', '--dir', cluster.dir]);
   await hireEditors(desk);
   await loseAndRebuild(desk, 'homes', random, homes => homes);
   await loseAndRebuild(desk, 'racks', random, homes => homes.flatMap(home => cluster.rack(home.rack)));
@@ -88,7 +96,7 @@ async function rebuild(network) {
   await readWire(book, cluster, 'newcomer', desk.customers);
   book.read = now();
   for (const entry of book.signOffs.filter(({ id }) => id)) await desk.editors[0].snoop(entry);
-  await each([...cluster.nodes, desk.side], one => one.kill());
+  await each([...cluster.nodes, desk.side, deliverer], one => one.kill());
 }
 
 module.exports = { rebuild };

@@ -28,13 +28,13 @@ class Keeper {
   }
 
   /** The request that sets a story's list, or opens the story if `list` is undefined. */
-  #request(story, list) {
+  #request(story, list, tag) {
     const body = list && JSON.stringify({ users: { [this.laptop.name]: 'manage', [READER]: 'read', ...list.users }, groups: list.groups });
-    return [`/api/stories/${story}/access`, { method: list ? 'PUT' : 'DELETE', token: this.laptop.options.token, headers: { 'content-type': 'application/json' }, body }];
+    return [`/api/stories/${story}/access`, { method: list ? 'PUT' : 'DELETE', token: this.laptop.options.token, headers: { 'content-type': 'application/json', ...(tag && { 'if-match': tag }) }, body }];
   }
 
-  async #setList(story, list, attempts) {
-    const answer = await stubbornly(this.desk, this.random, ...this.#request(story, list), attempts);
+  async #setList(story, list, attempts, tag) {
+    const answer = await stubbornly(this.desk, this.random, ...this.#request(story, list, tag), attempts);
     fact(31, `a change to the list of ${story}`, answer.status === 200 || `${answer.status} ${answer.text}`, true);
     return answer.status === 200;
   }
@@ -52,7 +52,7 @@ class Keeper {
     return laptop;
   }
 
-  /** Writes a story, and gives it to her. `firstTry` gets the request before any node does. */
+  /** Writes a story, and gives it to her by its first list, which needs no tag. `firstTry` gets the request before any node does. */
   async grant(how, firstTry) {
     const { desk, laptop, random } = this;
     const entry = { story: `secret-${++this.#number}`, how, owner: laptop.name, secret: wordOf(this.#number), grants: [], probes: [], searches: [], shown: [] };
@@ -67,7 +67,8 @@ class Keeper {
 
   /** Removes her, and types what she must never get. */
   async remove({ entry }) {
-    if (!(await this.#setList(entry.story, {}))) return;
+    const { headers } = await stubbornly(this.desk, this.random, `/api/stories/${entry.story}/access`, { token: this.laptop.options.token });
+    if (!(await this.#setList(entry.story, {}, [], headers?.etag))) return;
     record.removals.push(Object.assign(entry, { acknowledged: now() }));
     await this.laptop.type(entry.story, `${entry.secret} `, { at: -1 });
   }

@@ -90,12 +90,33 @@ async function patchRows(desk, ask) {
   }
 }
 
-/** One robot sets four fields to one rising number, and another sets a fifth. */
+/** A text is written, emptied, and sent again as a held-up copy of its first PUT would be. */
+function refillTexts(desk, ask) {
+  const random = new Random('refills');
+  desk.keepDoing(400, async i => {
+    const [story, user, body] = [`emptied-${i}`, 'maker', 'Twelve dead'];
+    const target = `/api/stories/${story}/text`;
+    const expect = (promise, status, what, path, options) => ask.persist({ kind: 'expect', story, promise, expected: [status], what }, random, user, path, options);
+    const { etag } = await ask.create(random, user, story, body);
+    await expect(21, 200, 'a repeat of its first PUT', target, { method: 'PUT', body });
+    await expect(21, 200, "a PUT with its first PUT's tag", `${target}?allow-empty=true`, { method: 'PUT', headers: naming(etag), body: '' });
+    await expect('N33', 428, 'its first PUT, once it was emptied', target, { method: 'PUT', body });
+    await desk.rest(10_000);
+  });
+}
+
+/** One robot sets four fields to one rising number, and another sets a fifth. Each names the fields that it has read. */
 function setFields(desk, ask) {
   const random = new Random('fields');
   let story;
   const target = () => `/api/stories/${story}/fields`;
-  const set = (user, fields) => ask.persist({ kind: 'fields', story, fields }, random, user, target(), json('PATCH', fields));
+  const set = async (user, fields) => {
+    const [about, path] = [{ story }, target()];
+    const read = await ask.persist({ kind: 'fields', ...about }, random, user, path, AS_JSON);
+    if (read.status !== 200) return;
+    await ask.persist({ kind: 'set-fields', ...about, fields, tag: read.etag }, random, user, path, json('PATCH', fields, naming(read.etag)));
+    if (read.got.slug && random.chance(0.2)) ask.call({ kind: 'expect', ...about, promise: 'N39', expected: [428], what: 'a new slug with no tag' }, random, user, path, json('PATCH', { slug: 'untagged' }));
+  };
   desk.keepDoing(1200, async i => {
     if (i % 60 === 0) {
       await ask.create(random, 'maker', `fields-${i}`, 'Fields');
@@ -113,6 +134,7 @@ async function startRobots(desk) {
   const ask = await callers(desk, { reporter: [...ADDERS, ...PATCHERS, 'maker', 'rowtypist', 'tagger', 'assigner'] });
   addLines(desk, ask);
   setFields(desk, ask);
+  refillTexts(desk, ask);
   await patchRows(desk, ask);
 }
 

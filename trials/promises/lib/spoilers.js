@@ -51,21 +51,46 @@ const withheld = (how, test) => record => {
   const { uri } = record.signOffs.find(entry => entry.follows && test(entry) && buyer[how].some(({ id }) => id === entry.id)).answer;
   buyer[how] = buyer[how].filter(({ id }) => !record.signOffs.some(entry => entry.id === id && entry.follows && entry.answer.uri === uri));
 };
-/** Takes from a customer's pushes some words that a hold follows, and has that come `waitMs` after they were sent. */
+/** Takes from a customer's pushes some words that a hold follows, and has that come `waitMs` after it was sent. */
 const leftOutForHold = (waitMs, faults, kind = 'hold') => record => {
   const { after, byId, killOf } = study(record);
   const [buyer] = record.buyers;
   const words = buyer.pushed.map(({ id }) => byId.get(id)).find(entry => entry?.fields && !entry.embargo && !killOf(entry) && after(entry)[0]?.kind === kind && after(entry).some(next => next.kind === 'hold'));
   buyer.pushed = buyer.pushed.filter(({ id }) => id !== words.id);
-  for (const push of buyer.pushed.filter(({ id }) => after(words).includes(byId.get(id)))) push.at = words.sent + waitMs;
-  record.faults = [...record.faults.filter(({ what, at }) => what === 'start' && at < words.sent), ...faults.map(fault => ({ ...fault, at: words.sent - 1 }))];
+  for (const push of buyer.pushed.filter(({ id }) => after(words).includes(byId.get(id)))) push.at = byId.get(push.id).sent + waitMs;
+  record.faults = [...record.faults.filter(({ what, at }) => what === 'start' && at < words.sent), ...faults.map(fault => ({ ...(fault.cutsOff ? cutOff(record, fault.cutsOff) : fault), at: words.sent - 1 }))];
 };
-const CUT = { what: 'cut', senders: [], receivers: [] };
+function cutOff({ faults }, name) {
+  const hostsOf = test => faults.filter(({ node }) => node && test(node)).map(({ host }) => host);
+  return { what: 'cut', senders: hostsOf(node => node === name), receivers: hostsOf(node => node !== name) };
+}
+const CUT = { cutsOff: 'n0' };
+/** An update for another desk, after words that the sports customer had and that were never under embargo. */
+const movedUpdate = record => {
+  const { byId, taken } = study(record);
+  const hadPlainly = words => words && !words.embargo && sports(record).listed.some(({ id }) => id === words.id);
+  return taken.find(entry => entry.kind === 'update' && !entry.embargo && entry.fields.desk !== 'sport' && hadPlainly(byId.get(entry.answer.follows)));
+};
+/** Takes from the customer whose terms change the hold or kill that passes `test`, of words that it had. */
+const unswitched = (test, keepsTerms = true) => record => {
+  const { after, byId, wordsBefore } = study(record);
+  const had = record.switcherPolls.flatMap(poll => poll.items).map(({ id }) => byId.get(id));
+  const stop = had.find(entry => entry && !entry.fields && test(after(entry)) && wordsBefore(entry).some(words => had.includes(words)));
+  for (const poll of record.switcherPolls) poll.items = poll.items.filter(({ id }) => id !== stop.id);
+  if (!keepsTerms) record.calls = record.calls.filter(({ kind }) => kind !== 'terms');
+};
 const lastItems = record => record.lists.filter(each => !each.covers).flatMap(each => each.items);
 const reformatted = change => ({ formats: [entry] }) => { for (const copy of entry.copies) copy.html = change(copy.html); };
 const lostSite = record => record.backups.find(backup => backup.destroyed && backup.isRead);
 const offline = (why, change) => record => { const copy = record.offlineCopies.find(each => each.why === why); Object.assign(copy, change(copy, record.about[0].epoch)); };
 const claiming = laterMs => ({ offlineClaim: { at }, unplugged }, epoch) => ({ offlineClaim: { at, says: `Copy from ${new Date(epoch + unplugged + laterMs).toTimeString()}` } });
+const unconfirmed = (kind, test) => ({ confirmations }) => confirmations.flatMap(entry => entry[kind]).find(each => each.phase === 'before' && test(each));
+/** Takes one item of this kind from what a customer was listed in this phase. */
+const unlisted = (phase, kind) => ({ confirmations: [entry] }) => {
+  const { id } = entry.given.find(item => item.who === 'newcomer' && item.kind === kind);
+  entry.given = entry.given.filter(item => item.id !== id || item.who !== 'unrecorded' || item.phase !== phase);
+};
+const isOldStop = ({ signOffs }, { id }, covers) => signOffs.some(entry => entry.id === id && !entry.fields && entry.acknowledged < covers);
 const bare = { reason: '', fields: {} };
 
 /** [promise, what is spoiled, what the judge must say, how]. `story` is the one story of tags that the record is cut down to. */
@@ -311,6 +336,25 @@ const SPOILERS = [
   [32, 'words give way with one node down', /never pushed/, leftOutForHold(6000, [{ what: 'SIGKILL', node: 'n0' }])],
   [32, 'words give way to a hold after 4.9 s', /never pushed/, leftOutForHold(4900, [CUT])],
   [32, 'words give way to an update', /never pushed/, leftOutForHold(6000, [CUT], 'update')],
+  [32, 'words give way while laptops are cut off', /never pushed/, leftOutForHold(6000, [{ what: 'cut', senders: ['laptops'], receivers: ['nodes'] }])],
+  [32, 'words give way with one rack down', /never pushed/, leftOutForHold(6000, ['n0', 'n3'].map(node => ({ what: 'SIGKILL', node })))],
+  [32, 'a plain update follows to another desk', /listed to sports, who has not/, record => { sports(record).listed.push({ id: movedUpdate(record).id, at: 1e9 }); }],
+  ['N54', 'a new buyer misses the last stop', /never reached/, unswitched(later => later.length === 0)],
+  ['N54', 'an old buyer misses an earlier hold', /never reached/, unswitched(later => later.length > 0, false)],
+  [24, 'a restore gives an answered stop a new id', /nobody was told/, record => {
+    const { covers, signOffs } = record.lists.find(each => each.covers && each.signOffs.some(item => isOldStop(record, item, each.covers)));
+    Object.assign(signOffs.find(item => isOldStop(record, item, covers)), { id: 'another', revision: 1e9 });
+  }],
+  ['N81', 'a member reads before confirm', /before confirm.* shown/, record => { unconfirmed('reads', read => !read.isAdmin)(record).isShown = true; }],
+  ['N81', 'an admin cannot read before confirm', /refused to an admin/, record => { unconfirmed('reads', read => read.isAdmin)(record).isShown = false; }],
+  ['N81', 'a member is still out after confirm', /after confirm.* refused/, ({ confirmations }) => { confirmations.flatMap(entry => entry.reads).at(-1).isShown = false; }],
+  ['N82', 'words are listed before confirm', /were listed/, record => { unconfirmed('given', item => item.how === 'listed')(record).kind = 'release'; }],
+  ['N82', 'words are served before confirm', /were served/, record => { unconfirmed('given', item => item.how === 'served')(record).hasWords = true; }],
+  ['N82', 'words are pushed before confirm', /were pushed/, record => { unconfirmed('given', item => item.how === 'pushed')(record).hasWords = true; }],
+  ['N82', 'a kill waits for confirm', /waited for confirm/, unlisted('before', 'kill')],
+  ['N82', 'delayed words never come', /never came/, unlisted('after', 'release')],
+  ['N83', 'status does not name confirm', /status names/, factAbout('N83', /status names confirm$/, false)],
+  ['N84', 'a customer is widened without --all', /without --all/, factAbout('N84', /--all/, true)],
   ...CALL_SPOILERS,
 ];
 
