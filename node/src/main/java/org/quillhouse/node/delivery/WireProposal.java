@@ -38,6 +38,24 @@ public record WireProposal(
       Map<String, List<Customer>> histories,
       List<Customer> noted) {
     List<String> dropped = wire.dropped();
+    List<Line> records = linesOf(histories, noted);
+    List<List<Object>> settings =
+        records.stream()
+            .map(it -> List.<Object>of(it.customer.terms(), it.customer.secret()))
+            .toList();
+    String tag =
+        SignedText.sha256Of(
+            Json.MAPPER.writeValueAsString(List.of(loss.rebuild(), dropped, settings)));
+    return new WireProposal(
+        loss.at(),
+        wire.backedUpAt().orElse(null),
+        wire.unasked().orElse(null),
+        dropped,
+        records,
+        tag);
+  }
+
+  static List<Line> linesOf(Map<String, List<Customer>> histories, List<Customer> noted) {
     var records = new TreeMap<String, Line>();
     histories.forEach((name, all) -> records.put(name, new Line(all.getLast(), false, null)));
     for (Customer note : noted) {
@@ -49,19 +67,6 @@ public record WireProposal(
         records.put(name, new Line(all.getLast(), false, note.terms()));
       }
     }
-    List<List<Object>> settings =
-        records.values().stream()
-            .map(it -> List.<Object>of(it.customer.terms(), it.customer.secret()))
-            .toList();
-    String tag =
-        SignedText.sha256Of(
-            Json.MAPPER.writeValueAsString(List.of(loss.rebuild(), dropped, settings)));
-    return new WireProposal(
-        loss.at(),
-        wire.backedUpAt().orElse(null),
-        wire.unasked().orElse(null),
-        dropped,
-        List.copyOf(records.values()),
-        tag);
+    return List.copyOf(records.values());
   }
 }
