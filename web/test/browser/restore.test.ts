@@ -68,6 +68,33 @@ async function backUpAndGoOn() {
   return { machine, startBen };
 }
 
+test("after a restore the cluster's page says that the wire waits, and the kill of a made-up item sets no state of its story", async () => {
+  await putAsScript(story, "Forty dead.");
+  await desk.backUp();
+  await restore();
+  const [root] = desk.cluster.tokens(["root"], "--role", "admin");
+  const admin = await (await Machine.start()).visit(`${url}/cluster#token=${root}`);
+  const notice = admin.page.getByText(/customers get only holds and kills.*quillhouse confirm/);
+  await notice.waitFor();
+
+  const body = JSON.stringify({
+    kind: "kill",
+    signedAt: new Date().toISOString(),
+    follows: `urn:quillhouse:${story}:${"0".repeat(32)}`,
+    reason: "Made up",
+  });
+  const kill = { method: "POST", headers: { authorization: `Bearer ${tokens.ben}` }, body };
+  await expect
+    .poll(async () => (await fetch(`${url}/api/stories/${story}/sign-offs`, kill)).status)
+    .toBe(200);
+  const ana = await openAsAna(await Machine.start());
+  await ana.page.locator(".card.signed.killed").waitFor({ state: "attached" });
+  expect(await ana.page.locator(".wire-states").allTextContents()).toEqual(["", ""]);
+
+  await desk.confirm();
+  await notice.waitFor({ state: "detached" });
+}, 180_000);
+
 test("somebody who was added to a story since the backup brings back her words, and waits for an admin to let her in again", async () => {
   const share = async (users: Record<string, string>) => {
     const path = `${url}/api/stories/${story}/access`;

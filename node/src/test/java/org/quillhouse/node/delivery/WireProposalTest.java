@@ -37,6 +37,7 @@ final class WireProposalTest {
 
   private static Customer timesBuying(String desk) {
     var purchase = new Customer.Purchase(List.of(desk), List.of(), List.of());
-    return new Customer(new Customer.Terms("times", purchase, "", "ninjs"), "secret", null, List.of());
+    return new Customer(
+        new Customer.Terms("times", purchase, "", "ninjs"), "secret", null, List.of());
   }
 }

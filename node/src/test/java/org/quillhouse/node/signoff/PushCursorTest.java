@@ -17,7 +17,9 @@ final class PushCursorTest {
     for (int seed = 0; seed < 1_000; seed++) {
       var random = new SplittableRandom(seed);
       var text = new StringBuilder();
-      random.ints(random.nextInt(12), 0, LETTERS.length()).forEach(it -> text.append(LETTERS.charAt(it)));
+      random
+          .ints(random.nextInt(12), 0, LETTERS.length())
+          .forEach(it -> text.append(LETTERS.charAt(it)));
 
       PushCursor cursor = PushCursor.parse(text.toString());
 

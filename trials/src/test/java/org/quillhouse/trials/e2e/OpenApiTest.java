@@ -109,6 +109,9 @@ class OpenApiTest {
         Map.of(
             "cursor", call("get /api/wire", "", 200).get("cursor"), "at", "2031-05-01T12:00:00Z");
     call("post /api/delivery/restored-place", place, 200);
+    var nothingNoted = Map.of("noted", List.of(), "tag", "");
+    call("post /api/delivery/proposal", nothingNoted, 200);
+    call("post /api/delivery/confirmation", nothingNoted, 200);
     call("post /api/revocations", Map.of("user", "mallory"), 200);
     call("post /api/archive/freeze", Map.of("story", "unused"), 200);
     call("post /api/archive/finish", Map.of("successor", "unused"), 409);
