@@ -33,7 +33,14 @@ Dropped words may be out, and are now in no list. So `restore` prints their `uri
 `CutBackupTest` races each pair of update, correction, hold and kill at every write, with and without an embargo that has just ended. It cuts the ledger at any write and the log at any later one.
 That makes 5,888 backups. Each is both restored and rebuilt, and compared with the cluster that was not lost.
 
-It deleted `refuseIfOvertaken`, `nextInDoubt`, and the order in which lost requests were decided.
+| Rule | Findings after a restore | Findings after a rebuild |
+| --- | --: | --: |
+| Decide again, as before | 1,597 | 2,912 |
+| Never guess | 0 | 0 |
+
+Its cuts are prefixes, as a backup's are. A surviving disk need not have a prefix, which hid [one more guess](../bugs/wire-scripts-and-backups/a-rebuild-adopted-a-beaten-offer.md).
+
+The rule deleted `refuseIfOvertaken`, `nextInDoubt`, and the order in which lost requests were decided.
 
 ## What it costs
 

@@ -38,6 +38,20 @@ But 0.3.0 withheld words from users with no record after a noticed loss, and tha
 ## The oracle
 
 `CustomersAfterLossesTest` plays sign-offs, purchases, polls and pushes through one to three losses, with the real feed, permits and outbox. A truthful admin repeats lost records, kills, holds and corrections, but no update.
+It finds nothing in its 100 seeds. We then took out one part of the rule at a time, and counted the seeds that failed for the worst of its three customers.
+
+| Taken out or changed | What a customer then did | Seeds of 100 |
+| --- | --- | --: |
+| The wait for an admin | Got words before the confirmation | 50 |
+| Older items' stops go to everybody | Ended using stopped words | 6 |
+| The hold in place of a correction | Ended using corrected words | 5 |
+| Corrections go to everybody instead | Got unbought words | 16 |
+| A repeated purchase ends at the repeat | Got unbought words | 13 |
+| Only a buyer's delayed words give way to a hold | Caught up without a stop | 2 |
+| The backlog of a push with no place | Ended using corrected words | 5 |
+| That backlog has only stops | Ended using corrected words | 3 |
+
+The oracle at first missed the last two, since it seldom lost a push customer's whole record. We added damaged records, and those two rows are from that version. It has no embargoes.
 
 ## What the proposed rule lacked
 

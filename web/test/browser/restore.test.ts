@@ -88,7 +88,8 @@ test("after a restore the cluster's page says that the wire waits, and the kill 
     .poll(async () => (await fetch(`${url}/api/stories/${story}/sign-offs`, kill)).status)
     .toBe(200);
   const ana = await openAsAna(await Machine.start());
-  await ana.page.locator(".card.signed.killed").waitFor({ state: "attached" });
+  await ana.button("Wire").click();
+  await ana.page.locator(".card.signed.killed").waitFor();
   expect(await ana.page.locator(".wire-states").allTextContents()).toEqual(["", ""]);
 
   await desk.confirm();

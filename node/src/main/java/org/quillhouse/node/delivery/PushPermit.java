@@ -1,11 +1,9 @@
 package org.quillhouse.node.delivery;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.signoff.FeedRoutes;
 
 /// Says to whom a revision is to be posted now. A deliverer needs one for each post, and sends
@@ -24,12 +22,6 @@ public record PushPermit(
     boolean isFinal,
     Map<String, Integer> rivalRevisions) {
   public static final long VALID_MILLIS = 2_000;
-
-  /// A deliverer of 0.3.0 demands this member, and must go on pushing kills during an upgrade.
-  @JsonProperty
-  @Nullable Object recorded() {
-    return null;
-  }
 
   public Optional<FeedRoutes.Push> nextFor(String customer) {
     return next.stream()

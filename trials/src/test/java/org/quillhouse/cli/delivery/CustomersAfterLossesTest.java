@@ -1,5 +1,6 @@
 package org.quillhouse.cli.delivery;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.node.signoff.item.SignOffKind.CORRECTION;
 import static org.quillhouse.node.signoff.item.SignOffKind.HOLD;
@@ -289,6 +290,11 @@ class CustomersAfterLossesTest {
       boolean isRestore = random.nextBoolean();
       records = isRestore || random.nextBoolean() ? old.records : records;
       place = isRestore || random.nextBoolean() ? old.place : place;
+      // A damaged story is given up whole.
+      if (random.nextInt(3) == 0) {
+        records = new TreeMap<>();
+        place = Optional.empty();
+      }
       if (isRestore) {
         wire.restore(old.stories);
         POLLERS.forEach(this::startPolling);
@@ -307,10 +313,22 @@ class CustomersAfterLossesTest {
 
     /// Repeats what the command asks for: records, kills, holds and corrections, but no update.
     private void confirmTruthfully() {
-      tick();
+      var steps = new ArrayList<Runnable>(List.of(this::repeatRecords, this::repeatSignOffs));
+      Collections.shuffle(steps, random);
+      for (Runnable step : steps) {
+        tick();
+        step.run();
+      }
+      awaitsAdmin = false;
+    }
+
+    private void repeatRecords() {
       for (String name : NAMES) {
         Optional.ofNullable(bought.get(name)).ifPresent(it -> buy(name, it));
       }
+    }
+
+    private void repeatSignOffs() {
       for (String uri : List.copyOf(signed.keySet())) {
         String story = uri.split(":", -1)[2];
         Set<String> known = wire.signOffsOf(story).ids();
@@ -331,7 +349,6 @@ class CustomersAfterLossesTest {
           sign(wire.next(CORRECTION, latest.orElseThrow()));
         }
       }
-      awaitsAdmin = false;
     }
 
     private List<SignOffSummary> historyOf(String uri) {
