@@ -1,6 +1,5 @@
 package org.quillhouse.cli.delivery;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.node.signoff.item.SignOffKind.CORRECTION;
 import static org.quillhouse.node.signoff.item.SignOffKind.HOLD;
@@ -11,6 +10,7 @@ import static org.quillhouse.node.signoff.item.SignOffKind.UPDATE;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
