@@ -172,8 +172,11 @@ test("after the upgrade of a cluster that f886e63a had restored, customers get n
   expect(page.items.filter((it: { words: unknown }) => it.words)).toEqual([]);
   expect(page.delayed).toBeGreaterThan(0);
 
-  const ana = new Api(tokenOf(cluster, "ana", "reporter"));
-  expect((await ana.send("stories/inquiry/text")).status).toBe(503);
+  const headers = { Authorization: `Bearer ${tokenOf(cluster, "ana", "reporter")}` };
+  const inquiry = `${cluster.node(0).url}/api/stories/inquiry/text`;
+  await expect
+    .poll(async () => (await fetch(inquiry, { headers })).text())
+    .toContain("quillhouse confirm");
 
   const shown = cluster.command("confirm", "--yes");
 
