@@ -13,6 +13,7 @@ import static org.quillhouse.node.signoff.item.SignOffKind.UPDATE;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -59,8 +60,9 @@ class SigningTest {
 
     assertThat(slow.statusOf(onlyItem("eve", 0))).isEqualTo(422);
 
-    assertThat(customer.idsAt(NOON)).containsExactly(winner.get().id());
-    wire.sign(wire.next(KILL, winner.get()));
+    SignOffSummary won = Objects.requireNonNull(winner.get());
+    assertThat(customer.idsAt(NOON)).containsExactly(won.id());
+    wire.sign(wire.next(KILL, won));
     assertThat(wire.node().statusOf(onlyItem("eve", 1))).as("after its kill").isEqualTo(200);
     assertThat(wire.node().statusOf(wire.release("verdict"))).as("a separate item").isEqualTo(200);
   }
