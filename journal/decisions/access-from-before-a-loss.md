@@ -45,6 +45,14 @@ Search needed no new index at a loss, since the disk already had the last word o
 
 `AccessAfterLossOracleTest` plays random lists, typing, one or two losses of three kinds, liars and orders of arrival, and follows each character.
 
+| Code | Seeds | Failed | By a grant beyond the backup's list | By a made-up list | By a removal that did not count |
+| --- | --- | --- | --- | --- | --- |
+| Before, at 1b8ae8ff | 100 | 29 | 15 | 13 | 1 |
+| After | 300 | 0 | 0 | 0 | 0 |
+
+For the old code, `confirm` did nothing, and the check that a closed story is sent to nobody was off. The first version of the oracle took post-loss readers from the system's own
+answer, and so found none of those 15. Running it on the old code showed that.
+
 Its first run failed 7 of 120 seeds. Six were its own mistake: it missed a download that happened while it reopened another laptop.
 One was real. After two restores without keys, a laptop has several unproven lists. The node noted one at each opening, so each needed a `confirm` of its own. It now notes them all.
 
@@ -52,8 +60,11 @@ One was real. After two restores without keys, a laptop has several unproven lis
 
 - Members wait for an admin after every loss, also after a planned move.
 - A lost grant must be given again by a person. One that comes after `confirm`, in a list that takes nothing away, is only in the audit.
+- `confirm` took 71 s for 3,000 stories, in one run of `ClosedStoriesTest` with `-Dclosed.stories=3000`. One of its three nodes was down, and all shared four busy cores.
 
 ## Wrong guesses
 
-- We expected to delete about 350 lines and add few. The guesses did go, but the notes, the proposal and the command are larger than they were.
+- We expected to delete about 350 lines and add few. The guesses did go, but the notes, the proposal and the command are larger than they were. The access package, the laptops' admission and the command gained about 1,360 lines and lost 460.
+- We took every name that the intersection drops for a lost grant. [Some are removals](../bugs/access/confirm-showed-a-removal-as-a-grant.md).
+- We thought that a node always sees a laptop's lost record. [Twice it did not](../bugs/access/two-ways-past-a-lost-list.md).
 - We first meant to let a laptop with a pending claim read the story. It would then hold one of the laptop's 16 places for checking stories after a restore, and could keep all others waiting. So it is turned away as from a closed story.

@@ -42,6 +42,7 @@ record WaitingAccessLists(Set<String> ignoredUsers) implements Waiting {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   private static final Duration RETRY_TIME = Duration.ofMillis(250);
+  private static final int STORIES_A_LINE = 16 * ListConfirmationRoutes.MAX_STORIES;
   private static final int MAX_REASONS = 10;
 
   /// @param unknownShards how many lack two homes that answer, so that more stories may wait
@@ -124,6 +125,7 @@ record WaitingAccessLists(Set<String> ignoredUsers) implements Waiting {
 
   private Outcome askOnce(AdminClient admin, String path, Map<String, String> tags) {
     var all = new Outcome(new ArrayList<>(), new TreeMap<>());
+    int count = 0;
     for (List<Map.Entry<String, String>> batch :
         tags.entrySet().stream()
             .gather(Gatherers.windowFixed(ListConfirmationRoutes.MAX_STORIES))
@@ -135,6 +137,10 @@ record WaitingAccessLists(Set<String> ignoredUsers) implements Waiting {
       Outcome outcome = admin.askAny("POST", path, asked, Outcome.class);
       all.done().addAll(outcome.done());
       all.failures().putAll(outcome.failures());
+      count += batch.size();
+      if (count % STORIES_A_LINE == 0) {
+        System.err.printf("Been through %d of %d access lists.%n", count, tags.size());
+      }
     }
     return all;
   }
