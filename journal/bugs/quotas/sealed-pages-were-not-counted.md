@@ -17,3 +17,5 @@ Pages that a guest downloads were counted already.
 | Measure again if a loan came meanwhile | The same, mostly, since the indexer starts on each story as it is saved. |
 | A gauge of the peak since the last scrape | Two scrapers would reset each other's. |
 | A counter of all bytes lent, whose growth is added to the first reading | Chosen. With no loan the bound is as before, and with one it is the count's peak. With several it is higher than that. |
+
+An independent tester pointed out that a run of loans could then excuse any amount. So each check goes on sampling until one sample has had no loan, and every sample must pass.

@@ -144,9 +144,20 @@ final class LiveHeapTest {
     return resource;
   }
 
-  /// The count cannot be read in the very instant of the histogram, and one of the indexer's loans
-  /// can begin and end between two readings. So the first reading gets what was lent after it.
+  /// Every sample must pass. Only one during which nothing was lent is exact, so it ends with that.
   private void assertThatAllIsCounted() {
+    long beganNanos = System.nanoTime();
+    while (checkOneSample() > 0) {
+      assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
+          .as("the wait for a sample with no loan")
+          .isLessThan(Duration.ofMinutes(5));
+    }
+  }
+
+  /// The count cannot be read in the very instant of the histogram, and one of the indexer's loans
+  /// can begin and end between two readings. So the first reading gets the bytes that were lent
+  /// after it, which are returned.
+  private long checkOneSample() {
     long lentBefore = meter("heap_lent_bytes_total");
     long before = meter("heap_counted_bytes");
     var jcmd =
@@ -156,13 +167,15 @@ final class LiveHeapTest {
             "GC.class_histogram");
     String histogram = Launcher.run(jcmd).orThrow();
     long after = meter("heap_counted_bytes");
-    long counted = Math.max(before + meter("heap_lent_bytes_total") - lentBefore, after);
+    long lent = meter("heap_lent_bytes_total") - lentBefore;
+    long counted = Math.max(before + lent, after);
     Matcher total = TOTAL.matcher(histogram);
     assertThat(total.find()).isTrue();
     long live = Long.parseLong(total.group(1));
     assertThat(live)
         .as("the live heap, of which most is:%n%.1500s", histogram)
         .isLessThanOrEqualTo(counted);
+    return lent;
   }
 
   private long meter(String name) {
