@@ -2,6 +2,7 @@
 
 The whole suite must pass on two cores, and we cut its time only in ways that check no less. It
 takes 28.5 minutes there, which **misses the 15 that we hoped for**.
+It has since outgrown that aim, and [runs in stages, with a core for small machines](suite-in-stages.md).
 
 ## The problem
 
