@@ -45,6 +45,13 @@ test.each([
   expect(restoreWords(part)).toBe(TEXT);
 });
 
+test("a selection that ends in the first of two deleted rows brings back one line break with it", () => {
+  const { ana, restoreWords } = withTable();
+  for (const row of ["Liberal", "Tory"]) ana.command(row, "Delete the row");
+
+  expect(restoreWords("31\nTory")).toBe(TEXT.replace(/\nLiberal.*/, ""));
+});
+
 test("a cleared cell gets its own figure back, also after a row or a column was added beside it", () => {
   const { ana, restoreWords } = withTable();
   for (const cell of ["32.7", "22"]) ana.replace(cell, "");

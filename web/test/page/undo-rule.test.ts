@@ -203,6 +203,20 @@ test("a paragraph is not redone into the next, once a colleague has deleted the 
   expect(text).toBe("Three.");
 });
 
+test("a paragraph that comes back gives no style to the one that is now after it", () => {
+  const { ana, ben, inTurn } = twoWith("One.\nTwo.\nA\tB");
+
+  inTurn(
+    () => ana.deleteLine("One."),
+    () => ben.deleteLine("Two."),
+    () => ana.reverse("undo"),
+  );
+
+  expect(htmlOf(ana.story.formatted())).toBe(
+    "<p>One.</p>\n<table><tr><td>A</td><td>B</td></tr></table>",
+  );
+});
+
 test("a slip that its own writer deleted at once neither costs an undo nor stops one", () => {
   const { ana, ben, inTurn } = twoWith("One.");
 

@@ -8,7 +8,7 @@ import { shortened } from "../review/tracked-passage";
 import type { SectionViews } from "./editor";
 import { moments } from "./moments";
 import { PartialUndo, type Skipped } from "./partial-undo";
-import { type Direction, isEdit, nextReversal } from "./undo";
+import { type Direction, isEdit, nextReversal, reversesNothing } from "./undo";
 
 export type { Direction };
 
@@ -133,7 +133,9 @@ export class UndoOrder {
 
   /** CodeMirror does not show its history, so the command is first run with nothing dispatched. */
   #nextStep(section: Section, view: EditorView, direction: Direction): UndoStep | undefined {
-    const { effects = [] } = nextReversal(view.state, direction).at(-1) ?? {};
+    const next = nextReversal(view.state, direction).at(-1);
+    if (!next || reversesNothing(next)) return undefined;
+    const { effects } = next;
     const actions = effects.flatMap((effect) => (effect.is(partOf) ? [effect.value] : []));
     if (actions.length === 0) return undefined;
     return {

@@ -76,7 +76,7 @@ export function editsOf({ effects }: Transaction) {
 }
 
 /** Whether its step is a divider, or keys that deleted just what they had typed. */
-function reversesNothing(reversal: Transaction): boolean {
+export function reversesNothing(reversal: Transaction): boolean {
   if (isEdit(reversal)) return false;
   const places = editsOf(reversal).flatMap(({ places }) => places);
   return places.length > 0
@@ -88,16 +88,16 @@ export type Direction = "undo" | "redo";
 
 /**
  * The transactions that take the next step in a direction: any that do nothing, and then the step's own, which
- * colleagues may have left nothing to do. There are none if there is no step.
+ * colleagues may have left nothing to do. If there is no such step, they all do nothing.
  */
 export function nextReversal(state: EditorState, direction: Direction): Transaction[] {
   const transactions: Transaction[] = [];
   const command = direction === "undo" ? undo : redo;
   const dispatch = (transaction: Transaction) => transactions.push(transaction);
   while (command({ state: transactions.at(-1)?.state ?? state, dispatch })) {
-    if (!reversesNothing(transactions.at(-1) as Transaction)) return transactions;
+    if (!reversesNothing(transactions.at(-1) as Transaction)) break;
   }
-  return [];
+  return transactions;
 }
 
 /** Undo and redo of the user's own edits only. Their positions are mapped over others' changes. */

@@ -84,7 +84,7 @@ export function returnedBy(story: Story, reversal: Transaction): Returned | unde
   const returned: Returned = { spans: new Map(), paragraphs: new Map(), origins: [] };
   const hasIds = deletions.every((each) => each.rebaseCount === story.rebaseCount);
   let matches = true;
-  changes.iterChangedRanges((_from, _to, start, end) => {
+  changes.iterChangedRanges((_from, oldTo, start, end) => {
     const spans: Span[][] = [];
     for (let at = start; at < end; ) {
       const part = parts.pop();
@@ -102,6 +102,10 @@ export function returnedBy(story: Story, reversal: Transaction): Returned | unde
       at += length;
     }
     if (start < end) returned.spans.set(start, spans.flat());
+    // One cut of whole paragraphs left the next one's style alone, and that may be another paragraph by now.
+    const next = returned.paragraphs.get(end);
+    if (next && deletions.length === 1 && reversal.startState.doc.lineAt(oldTo).from === oldTo)
+      next.isSplitOff = false;
   });
   return matches ? returned : undefined;
 }

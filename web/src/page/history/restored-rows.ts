@@ -25,21 +25,28 @@ export interface Versions {
  */
 export function withWholeRows({ old, placeOf }: Versions, selected: Range): Range | undefined {
   const isGone = (at: number) => placeOf(at) === undefined;
-  let { from, to } = selected;
-  let hasRows = false;
-  for (const at of [from, to - 1]) {
-    const row = lineAt(old, at);
+  const isRowGone = (row: Range) => {
     const tabs = tabsIn(old, row);
-    if (tabs.length > 0 && tabs.every(isGone)) {
-      [from, to, hasRows] = [Math.min(from, row.from), Math.max(to, row.to), true];
-      continue;
-    }
+    return tabs.length > 0 && tabs.every(isGone);
+  };
+  let { from, to } = selected;
+  const gone = [lineAt(old, from), lineAt(old, to - 1)].filter(isRowGone);
+  for (const row of gone) [from, to] = [Math.min(from, row.from), Math.max(to, row.to)];
+  for (const row of [lineAt(old, from), lineAt(old, to - 1)]) {
+    const tabs = tabsIn(old, row);
     const edges = [tabs.findLast((tab) => tab < from), tabs.find((tab) => tab >= to)];
     if (edges.some((tab) => tab !== undefined && isGone(tab))) return undefined;
   }
-  if (!hasRows || old[to - 1] === "\n" || old[from] === "\n") return { from, to };
-  if (old[to] === "\n" && isGone(to)) return { from, to: to + 1 };
-  return { from: from - Number(old[from - 1] === "\n" && isGone(from - 1)), to };
+  // Each run of deleted rows comes back with one of the two line breaks around it.
+  for (let { from: start, to: end } of gone) {
+    while (start > from && isRowGone(lineAt(old, start - 1))) start = lineAt(old, start - 1).from;
+    while (end + 1 < to && isRowGone(lineAt(old, end + 1))) end = lineAt(old, end + 1).to;
+    const breaks = [end, start - 1].filter((at) => old[at] === "\n" && isGone(at));
+    const [own] = breaks;
+    if (own !== undefined && !breaks.some((at) => from <= at && at < to))
+      [from, to] = [Math.min(from, own), Math.max(to, own + 1)];
+  }
+  return { from, to };
 }
 
 /**
