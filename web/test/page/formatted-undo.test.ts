@@ -11,7 +11,7 @@ import { expect, test } from "vitest";
 import type { LocalStory } from "../../src/laptop/local-story";
 import { Story } from "../../src/laptop/story";
 import { StoryBinding } from "../../src/page/editor/story-binding";
-import { myHistory } from "../../src/page/editor/undo";
+import { myHistory, nextReversal } from "../../src/page/editor/undo";
 import { setLook, toggle } from "../../src/page/formatting/commands";
 import { keptFormatting } from "../../src/page/formatting/kept-formatting";
 import { restoredFormatting } from "../../src/page/history/restore-formatting";
@@ -69,6 +69,11 @@ class Page {
     this.story = story;
     this.#binding = new StoryBinding(story, expect.unreachable, [keptFormatting(story), myHistory]);
     this.state = this.#binding.freshState();
+  }
+
+  /** Steps that deleted just what they had typed stay in the history, and are no use to undo. */
+  get canUndo(): boolean {
+    return nextReversal(this.state, "undo").length > 0;
   }
 
   get shown(): string[] {
@@ -218,8 +223,9 @@ test("undo, redo and a restore give exactly the earlier text and formatting", ()
 
       const byRedos: string[][] = [];
       const first = redoDepth(page.state);
-      for (byRedos[first] = page.shown; depth() > 0; byRedos[redoDepth(page.state)] = page.shown)
+      for (byRedos[first] = page.shown; page.canUndo; byRedos[redoDepth(page.state)] = page.shown)
         undo();
+      expect(page.shown).toEqual(byDepth[0]);
       for (const command of [redoMine, undoMine])
         for (let taken = first + 1; taken < byRedos.length; taken++) {
           page.run(command);
@@ -243,10 +249,11 @@ test("so does undo after a rebase, when it may not go by ids", () => {
       }
       page.rebases.push({ follow: (caret) => caret });
 
-      while (undoDepth(page.state) > 0) {
+      while (page.canUndo) {
         page.run(undoMine);
         expect(page.shown).toEqual(byDepth[undoDepth(page.state)]);
       }
+      expect(page.shown).toEqual(byDepth[0]);
     }),
     { numRuns: 1_000 },
   );
