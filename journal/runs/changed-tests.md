@@ -1346,12 +1346,13 @@ The same tester read each hunk that took a line from a test as it landed, and di
 | The table's and undo's tests in the browser | As strict. Those that demanded garbled words with a card now demand unchanged words with a notice. |
 | Comments follow only a real cut and paste | As strict. The cases that guessed by words went with that guess. |
 | `undo-rule.test.ts` went from 150 stories to 100 and 50 | It was **looser**, to save time. Both are back at 150. |
-| `LiveHeapTest` adds all that was lent during a histogram to its bound | **Looser.** One loan could rightly fail it, but many small ones now excuse their sum, and not their peak. |
+| `LiveHeapTest` adds all that was lent during a histogram to its bound | It was **looser**, since many small loans excused their sum. Each check now ends with a sample that had no loan, which is exact. |
 | `ArchiveTest.aStoryThatNoNodeCanLoad…` waits until all three homes have written | **Looser.** The scene that it met by chance is a real stall. That is now listed, with `UnloadableAfterRestartTest` as its expected failure. |
 | "a tab that stands still" runs on a scripted clock | As strict about the rule. No real event loop stands still in it. |
 | `EmptyMemberTest`, `GreedySearcherTest`, and sleeps that became waits for a frame | As strict. The limits are the same. |
 | `LateWriteTest` lets its lone node take edits | As strict. It keeps the scene that the new wait makes rare, so the open bug still shows. |
 | `sign-off.test.ts` demands that a crossing release is refused, and `paste.test.ts` that unlike digits stay apart | Stricter. Both had demanded only a warning. |
+| `formatted-undo.test.ts` undoes while anything can be undone, and not until the depth is 0 | As strict. It now also demands the first text and formatting at the end. |
 | `SimulationTest` runs 5,000 seeds on any machine | Stricter on small machines |
 
 The tester's own changes to trials/promises are [listed with their run](rules-tried-in-0.4.0.md#the-independent-check). Three of them excuse something, and they have had no second reader.
