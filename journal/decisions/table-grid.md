@@ -27,8 +27,23 @@ The guards judged an edit once it was made, but the fault came before it. A row 
 
 That deleted the guesses about whether two pieces read as one figure, whether a single cell is a row, and how many empty cells are room, and the undo that typed tabs again.
 
+## What checks it, and what it costs
+
+| Check | Size | Result |
+| --- | --- | --- |
+| `table-rule.test.ts`, against a spreadsheet's model and by following each letter | 100,000 edits a seed | Passed on seeds 1 and 13 |
+| `two-in-a-table.test.ts`, two people in Chromium | 70 deeds a seed | Passed on seed 2 |
+| `restored-rows.test.ts` | 3,000 restores a seed | Found one fault on seed 1 and one on seed 13. Then passed on five seeds. |
+| Four of the grid's browser tests on the code before it | | All four failed |
+
+The grid and undo's rule together added about 2,500 lines of source and deleted about 500.
+
+We measured the page's processor time for a key in a story of two million characters, once each, on a machine with twice as much work as cores. In prose it was 24.6 ms before and 29.8 ms after,
+and in a table of 500 rows 51.3 and 49.4 ms. The later build also had that day's other changes to the page. One such pair settles nothing, and it was not repeated.
+
 ## What failed on the way
 
+- **Suggested words inside a cell's box.** A screenshot of a phone showed a suggested figure under the next heading, outside its box. A cell with suggested words now has no box, or if it must wrap, one that goes on over its tab.
 - **Tabs in spans.** Chromium types nothing into a `span` that holds a tab, so an input method's letters got a text node of their own. CodeMirror then rebuilt a table's wrapper if that node was at its start,
   which ended the composition and left "g5". The tab is now in an element of another name.
 - **Boxes of a fixed width for tabs.** While an input method composed in an empty cell, the rest of the row slid left. Tab stops need no help.
@@ -47,4 +62,5 @@ the row states what nobody wrote, and nothing would say so. A row is one stateme
 
 - What is typed at a cell's very edge [can tie with a new row or column](../bugs/editor/a-cell-joins-a-row-that-is-added-at-once.md). A card opens.
 - A suggested row is drawn in the last cell of the row above, and the menu's commands cannot be suggested.
+- A row's last cell has no tab, so in a long one a suggestion may be drawn just past the cell.
 - A screen reader gets announcements, and not table navigation, since the text is one editable box. No real screen reader or phone keyboard was tried.

@@ -23,10 +23,16 @@ CodeMirror maps an undo over others' edits by position, and always puts back wha
 Each word has a number that it hands on to its replacement. After each of two people's random deeds, no word may be joined, doubled, beside its rival, or in another paragraph, row or column.
 No undo may bring or remove a word that the other person last changed. A second test demands that all is undone, with no notice, if the colleague worked elsewhere.
 
+With the rule switched off, all three random tests fail in their first story. The suite runs 450 stories of 40 deeds, and one of 40 deeds in Chromium.
+About 5,000 stories on three other seeds found three more faults, which are below. Each seed passed after its fix, but the search ended before it had stopped finding any.
+
 ## Wrong guesses
 
 - **That the story shows all that a colleague has done.** Once the user deletes a passage and undoes that, its characters are the user's own, and the tombstones lie beside it. The oracle found `kokofb110` in its 17th story.
   So each part must also still be as long as its step left it, and a retyped character counts as its original's writer's.
+- **That lengths show all the rest.** A step that only deleted has no length to compare. It now also looks for a colleague's deletes where its neighbours' earlier forms lie.
+- **That whole paragraphs can always come back.** One that began with its line break ran into the next, once the paragraph above had gone. Another gave a table's first row the style of the paragraph that had followed it.
+- **That an empty step means a colleague's delete.** It may be a key and its Backspace, and is then passed over in silence. The first fix for that made a test's loop endless, and held up the whole suite.
 - **That a skipped part is the user's own.** An earlier step would then remove a row from around a column that has stayed. Skipped steps count as a colleague's.
 - **That skipping a paste is enough.** The next undo would put back the cut, beside the corrected copy. Words that have a standing copy are not put back.
 
