@@ -71,7 +71,7 @@ class Page {
     this.state = this.#binding.freshState();
   }
 
-  /** Steps that deleted just what they had typed stay in the history, and are no use to undo. */
+  /** The history's depth may also count steps that an undo would not take. */
   get canUndo(): boolean {
     return nextReversal(this.state, "undo").length > 0;
   }

@@ -15,11 +15,19 @@ export default async function start(project: TestProject): Promise<() => Promise
   if (!process.env.QUILLHOUSE_BUILD_UNDER_TEST)
     execFileSync(LAUNCHER, ["build"], { stdio: "inherit" });
   const running = await Promise.all(Array.from({ length: project.config.maxWorkers }, startOne));
+  const stopAll = async () => void (await Promise.all(running.map(({ stop }) => stop())));
+  try {
+    // Only now, since issuing another cluster's tokens blocks this process, and so any wait in it.
+    for (const { shared } of running) await new Cluster(shared.dir).ready();
+  } catch (failure) {
+    await stopAll();
+    throw failure;
+  }
   project.provide(
     "clusters",
     running.map(({ shared }) => shared),
   );
-  return async () => void (await Promise.all(running.map(({ stop }) => stop())));
+  return stopAll;
 }
 
 async function startOne(): Promise<{ shared: SharedCluster; stop(): Promise<void> }> {
@@ -45,7 +53,6 @@ async function startOne(): Promise<{ shared: SharedCluster; stop(): Promise<void
   const tokens = Object.fromEntries([...users, "rui"].map((user, i) => [user, String(issued[i])]));
   tokens.dev = String(cluster.tokens(["dev"], "--role", "reporter")[0]);
   tokens.customer = String(cluster.tokens(["customer"], "--role", "wire")[0]);
-  await cluster.ready();
 
   const stop = async () => {
     up.kill("SIGINT");
