@@ -32,9 +32,12 @@ That deleted the guesses about whether two pieces read as one figure, whether a 
 | Check | Size | Result |
 | --- | --- | --- |
 | `table-rule.test.ts`, against a spreadsheet's model and by following each letter | 100,000 edits a seed | Passed on seeds 1 and 13 |
-| `two-in-a-table.test.ts`, two people in Chromium | 70 deeds a seed | Passed on seed 2 |
+| `two-in-a-table.test.ts`, two people in Chromium | 70 deeds a seed | Passed on seeds 1 and 2 |
 | `restored-rows.test.ts` | 3,000 restores a seed | Found one fault on seed 1 and one on seed 13. Then passed on five seeds. |
 | Four of the grid's browser tests on the code before it | | All four failed |
+
+That test once typed into the row that it had clicked before. Its helper had scrolled the next row under the resting pointer by script, and the page aims a press at what was there half a second earlier unless the wheel has turned.
+We read that cause from the code, and did not stage it. The helper now sends a wheel event, and the next run passed.
 
 The grid and undo's rule together added about 2,500 lines of source and deleted about 500.
 

@@ -37,6 +37,8 @@ export async function pointIn({ editor }: Tab, row: number, column: number) {
   await line.scrollIntoViewIfNeeded();
   return line.evaluate((line, column) => {
     line.scrollIntoView({ block: "center" });
+    // As by the wheel. Otherwise a press at the same spot is taken to be aimed at the row that was there.
+    dispatchEvent(new WheelEvent("wheel"));
     const rows = [...(line.parentElement?.children ?? [])];
     const { top, right } = line.getBoundingClientRect();
     const tabs = rows.map((each) => each.querySelectorAll(".cell-gap")[column]);
