@@ -52,7 +52,8 @@ final class WaitingWire implements Waiting {
     String when =
         proposal.backedUpAt() == null
             ? "that the loss may have taken"
-            : "sent after " + proposal.backedUpAt();
+            : "sent after %s, or taken by an earlier loss that was never confirmed"
+                .formatted(proposal.backedUpAt());
     return Stream.of(
             "Have the editors repeated every kill, hold and correction %s?".formatted(when),
             "Are these all the customers' records, are they right, and is every former customer revoked?",
