@@ -29,7 +29,7 @@ So it never reached `cluster recover` of late founders, which `FirstStartTest` h
 | `confirm` printed a proven removal among the lost grants, under "Give again those that are still right". An admin could have readmitted that user. | It is listed apart. |
 | A member's laptop with no copy of a closed story was told that its `open` was not retryable. | It is retryable. |
 | With a wrong `cluster.key` in the operator's folder, `status` called three running nodes down. | It names the key. |
-| After a restore of a cluster that had itself never been confirmed, `confirm` asked only about kills since the second backup. Those that the first had lost would go out after a truthful yes. | Reported to its writer |
+| After a restore of a cluster that had itself never been confirmed, `confirm` asked only about kills since the second backup. Those that the first had lost would go out after a truthful yes. | It asks about the earlier loss. The first restore's question about archivings is still lost, which is a known issue. |
 
 ## The independent check
 
