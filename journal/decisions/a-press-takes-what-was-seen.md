@@ -21,6 +21,8 @@ We wrote `resting-pointer.test.ts` first. Its presses carry their own times, so 
 The character is followed through the editor's own changes, and not by its id. That gives the same answer, and also survives a rebase, which changes ids.
 If it has been deleted or has left the screen, the press is dropped, and keys are refused with a notice until the caret is placed.
 
+The first version forgot its aims only for the wheel. So a click just after a scroll by key was dropped, or went to the earlier word. Any of the user's own scrolling commands now clears them.
+
 ## What it does not cover
 
 Nothing is noted for a pointer that is still moving when the text moves, for a tap, or over suggested words, which are not in the text. Such a press takes what is there by then, and the selection shows it.

@@ -117,3 +117,19 @@ test("a press on a figure that a colleague has just cut takes no other, and no k
   await ana.type("90");
   await expect.poll(() => savedText()).toBe("Lisbon.\n90 people were hurt.");
 });
+
+test("a press takes what is under the pointer after its user has scrolled by a key", async () => {
+  const { ana, ben, spot } = await restingOnTheToll();
+  await ben.press("ControlOrMeta+End");
+  await ben.paste("\n55 more were hurt.".repeat(200));
+  await expect.poll(() => ana.text()).toContain("55 more");
+  await ana.editor.focus();
+  const movedAt = await cutFirstLine(ana, ben);
+
+  await ana.press("ControlOrMeta+End");
+  await expect.poll(() => ana.editor.textContent()).not.toContain("12 people");
+  await press(ana, spot, 1, movedAt + 0.2);
+  await ana.type("#");
+
+  await expect.poll(() => savedText()).toMatch(/^12 people died\.\n87 people were hurt\.\n.*#/s);
+});

@@ -94,7 +94,7 @@ export function aimedPress(story: Story): Extension {
       update({ changes, docChanged, transactions }: ViewUpdate) {
         const own = transactions.filter((each) => !each.annotation(Transaction.remote));
         if (own.some((each) => each.selection)) isCaretLost = false;
-        if (own.some((each) => each.docChanged)) forget();
+        if (own.some((each) => each.docChanged || each.scrollIntoView)) forget();
         for (const aim of docChanged ? new Set([...aims, pressed]) : []) {
           if (!aim || aim.position === null) continue;
           const isDeleted = changes.mapPos(aim.position, 1, MapMode.TrackAfter) === null;
