@@ -7,10 +7,18 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ## Decisions
 
+- [A caret has a side of a colleague's suggested words](decisions/a-caret-has-a-side.md)
+- [A check is of one wording](decisions/a-check-is-of-one-wording.md)
 - [A click in the text moves no text](decisions/a-click-moves-no-text.md)
 - [What a key costs between the homes](decisions/a-key-between-homes.md)
 - [A customer's known place always wins](decisions/a-known-place-always-wins.md)
+- [A press takes the character that its user saw](decisions/a-press-takes-what-was-seen.md)
 - [A restore is a merge](decisions/a-restore-is-a-merge.md)
+- [A restore never guesses a verdict](decisions/a-restore-never-guesses-a-verdict.md)
+- [A clone's step is remade once](decisions/a-step-is-remade-once.md)
+- [A suggestion is one thread, with wordings of several parts](decisions/a-suggestion-has-wordings.md)
+- [A folder that has never been used founds a cluster only for a week](decisions/a-week-to-found.md)
+- [Access from before a loss grants nothing](decisions/access-from-before-a-loss.md)
 - [Answering while a node catches up](decisions/answering-while-catching-up.md)
 - [Anti-entropy: how homes find what they missed](decisions/anti-entropy.md)
 - [Archives across backups and restores](decisions/archives-across-restores.md)
@@ -25,6 +33,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Cards on changes](decisions/cards.md)
 - [A laptop that is cloned with its memory](decisions/cloned-laptops.md)
 - [The collector](decisions/collector.md)
+- [A comment follows ids, never words](decisions/comments-follow-ids.md)
 - [One journal record for each commit](decisions/commit-journal.md)
 - [What the compiler costs](decisions/compiling.md)
 - [Copied data folders](decisions/copied-folders.md)
@@ -42,6 +51,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Steps, bursts, and the bytes that carry them](decisions/edits-and-bursts.md)
 - [One grammar, one rule and one clock for an embargo](decisions/embargo-rule.md)
 - [The engine: Helix runs the cluster, and edits need no leader](decisions/engine.md)
+- [Every write with the present tag counts, and no other does](decisions/every-write-counts.md)
 - [Suggesting edits the text as its user wants it](decisions/exact-suggestions.md)
 - [What a failure costs the nodes that are left](decisions/failover-costs.md)
 - [Failover on real processes: busy is not overloaded](decisions/failover-on-real-processes.md)
@@ -50,6 +60,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [What features are handed, and who decides access](decisions/feature-ports.md)
 - [Spare lanes for the feed](decisions/feed-lanes.md)
 - [Changing what a customer buys](decisions/fenced-purchases.md)
+- [Digits that touch in a paste are joined only if they were drawn alike](decisions/figures-that-touch-in-a-paste.md)
 - [Find is loose, and Replace all changes what looks the same](decisions/find-by-look.md)
 - [A backup that follows the cluster, and one that keeps its bytes](decisions/following-backup.md)
 - [One id with two contents](decisions/forged-ids.md)
@@ -79,7 +90,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Merging a crowd's backlogs once](decisions/merging-once.md)
 - [Merging a backlog without holding up anybody's keys](decisions/merging.md)
 - [A model of the rules](decisions/model.md)
-- [News that is newer than the request: built, and removed](decisions/news-after-the-request.md)
+- [Every offer waits for news that is newer than it](decisions/news-after-the-request.md)
 - [One gesture makes one action, by rules at the top of the page](decisions/one-action-for-each-gesture.md)
 - [A story is shown before its marks are read, and the editor is a script of its own](decisions/opening-a-formatted-story.md)
 - [What a laptop costs: opening the big story, and watching it](decisions/opening.md)
@@ -126,13 +137,19 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A story's page is a list of features](decisions/story-page-features.md)
 - [Each user has a share of a story, and the homes judge it](decisions/story-shares.md)
 - [A suggestion is a comment, and accepting it is a script's write](decisions/suggestions.md)
+- [The suite runs in stages](decisions/suite-in-stages.md)
 - [The suite on two cores](decisions/suite.md)
+- [A table is a grid on the screen, and lines with tabs in the story](decisions/table-grid.md)
 - [One rule keeps a table's cells](decisions/table-rule.md)
 - [The tail of a key's wait on a full node](decisions/the-tail.md)
+- [After a loss, the wire waits for an admin](decisions/the-wire-waits-for-an-admin.md)
 - [Threads](decisions/threads.md)
 - [The tie rule: own-first Fugue](decisions/tie-rule.md)
 - [A large edit is whole or not there](decisions/transactions.md)
 - [The browser's replica: a TypeScript twin of the Java](decisions/twin.md)
+- [Nodes and laptops have separate versions of the protocol](decisions/two-ranges-of-protocol.md)
+- [What is typed is stored, and only its owner drops it](decisions/typed-keys-are-kept.md)
+- [Undo takes back only what is still as its user left it](decisions/undo-only-your-own.md)
 - [Undo takes back the last action, wherever it was](decisions/undo-order.md)
 - [Nobody reaches a successor until it is finished](decisions/unfinished-successors.md)
 - [Which waits safety forces, and which it does not](decisions/waits-that-remain.md)
@@ -164,6 +181,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Checks of the promises](runs/promise-checks.md)
 - [The promises of 0.3.0 against those of 0.2.0](runs/promises-compared.md)
 - [The five seconds after restarts, in 0.3.0](runs/restarts-in-0.3.0.md)
+- [The rules of 0.4.0, tried on real processes](runs/rules-tried-in-0.4.0.md)
 - [Questions for separate machines](runs/separate-machines.md)
 - [Upgrading a used cluster, and first use](runs/upgrade-and-first-use.md)
 
@@ -175,33 +193,35 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 ### Access
 
 - [A browser did not store the receipt for its own words](bugs/access/a-browser-did-not-store-its-own-receipt.md)
-- [A story that has changed since a restore withholds a lost grant](bugs/access/a-changed-story-withholds-a-grant.md)
-- [A colleague's laptop brings a removed user back](bugs/access/a-colleagues-laptop-readmits-a-removed-user.md)
+- [A story that had changed since a restore withheld a lost grant](bugs/access/a-changed-story-withholds-a-grant.md)
+- [A colleague's laptop readmitted a removed user](bugs/access/a-colleagues-laptop-readmits-a-removed-user.md)
+- [A crash lost the audit's latest reads](bugs/access/a-crash-lost-the-latest-reads.md)
 - [A demoted reader returned his grant](bugs/access/a-demoted-reader-returned-his-grant.md)
-- [A given-up change of a list narrows a later one (open)](bugs/access/a-given-up-list-narrows-a-later-one.md)
+- [A given-up change of a list narrowed a later one](bugs/access/a-given-up-list-narrows-a-later-one.md)
 - [A held-up grant undid a removal](bugs/access/a-held-up-grant-undid-a-removal.md)
-- [A held-up request with no tag can undo a later grant or desk (open)](bugs/access/a-held-up-request-undoes-a-later-one.md)
+- [A held-up request with no tag could undo a later grant or desk](bugs/access/a-held-up-request-undoes-a-later-one.md)
 - [A laptop was denied before it had returned its words](bugs/access/a-laptop-was-denied-before-its-words-returned.md)
 - [A link that switched users erased words that a restored cluster might lack](bugs/access/a-link-erased-words-that-a-restore-lacked.md)
-- [A list and an unfinished PUT make an empty story (open)](bugs/access/a-list-and-an-unfinished-put-make-a-story.md)
+- [A list and an unfinished PUT made an empty story](bugs/access/a-list-and-an-unfinished-put-make-a-story.md)
 - [A story's list stopped a kill that named its item by `uri`](bugs/access/a-list-stopped-a-kill-by-uri.md)
 - [A lone node showed a revoked admin its copies](bugs/access/a-lone-node-showed-a-revoked-admin-its-copies.md)
 - [After a restore without keys, a lost list's reader could write](bugs/access/a-lost-lists-reader-could-write.md)
 - [After a restore without keys, a removal was missed](bugs/access/a-lost-removal-was-missed.md)
-- [A made-up list locked people out after a loss (partly open)](bugs/access/a-made-up-list-after-a-loss.md)
+- [A made-up list locked people out after a loss](bugs/access/a-made-up-list-after-a-loss.md)
 - [A made-up list locked everybody out](bugs/access/a-made-up-list-locked-everybody-out.md)
 - [A new member could not return a restricted story](bugs/access/a-new-member-could-not-return-a-story.md)
 - [A story that had been open for a while was not returned](bugs/access/a-once-opened-story-was-not-returned.md)
 - [An editor who could only read a story could not kill its live item](bugs/access/a-reading-editor-could-not-kill.md)
+- [A rebuild forgot a revocation](bugs/access/a-rebuild-forgot-a-revocation.md)
 - [A removal's margin was less than a clock's slew](bugs/access/a-removals-margin-was-too-small.md)
 - [A removed user read later words](bugs/access/a-removed-user-read-later-words.md)
 - [A removed user returned his grant, and read new words](bugs/access/a-removed-user-returned-his-grant.md)
-- [A removed user who returns first gets back in](bugs/access/a-removed-user-who-returns-first.md)
+- [A removed user who returned first got back in](bugs/access/a-removed-user-who-returns-first.md)
 - [A removal that was repeated after a restore stored nothing](bugs/access/a-repeated-removal-stored-nothing.md)
 - [A reporter blocked a kill](bugs/access/a-reporter-blocked-a-kill.md)
 - [A restore made a writer the manager](bugs/access/a-restore-made-a-writer-the-manager.md)
 - [A restore undid a member's promotion](bugs/access/a-restore-undoes-a-promotion.md)
-- [A reader can tell that a restricted id is taken (open)](bugs/access/a-restricted-id-can-be-told-to-be-taken.md)
+- [A reader can tell that a restricted id is taken (a limit)](bugs/access/a-restricted-id-can-be-told-to-be-taken.md)
 - [After a second restore, an outsider opened a story](bugs/access/a-second-restore-let-an-outsider-in.md)
 - [Without receipt keys, a late laptop undid an admin's list](bugs/access/a-stand-in-undoes-an-admins-list.md)
 - [An orderly stop lost the audit's latest reads](bugs/access/a-stop-lost-the-latest-reads.md)
@@ -209,8 +229,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An old list came back](bugs/access/an-old-list-came-back.md)
 - [`revoke` and `archive` succeeded while two homes were unaware](bugs/access/an-order-succeeded-with-a-quorum-unaware.md)
 - [`archive` gave up on nodes that were waiting on purpose](bugs/access/an-order-timed-out-while-its-node-waited.md)
-- [After a loss, an outsider can kill a made-up item of a restricted story](bugs/access/an-outsider-kills-a-made-up-item.md)
+- [After a loss, an outsider's kill of a made-up item marked a restricted story as killed](bugs/access/an-outsider-kills-a-made-up-item.md)
 - [An outsider reopened a restored story](bugs/access/an-outsider-reopened-a-restored-story.md)
+- [`confirm` showed a removal as a grant to give again](bugs/access/confirm-showed-a-removal-as-a-grant.md)
 - [The names in refused JSON bodies ended a node](bugs/access/json-names-ended-a-node.md)
 - [Lists of sign-offs were not audited](bugs/access/lists-of-sign-offs-were-not-audited.md)
 - [One reader emptied the audit](bugs/access/one-reader-emptied-the-audit.md)
@@ -222,7 +243,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The audit lacked comments](bugs/access/the-audit-lacked-comments.md)
 - [After a switch of users, the next one became the last](bugs/access/the-next-user-became-the-last.md)
 - [Two reads of sign-offs were missing from the audit](bugs/access/two-reads-of-sign-offs-were-not-audited.md)
-- [Without receipt keys, somebody who was added since the backup returns nothing](bugs/access/without-keys-an-outsider-returns-nothing.md)
+- [Two ways in which words came back without their lost list](bugs/access/two-ways-past-a-lost-list.md)
+- [Without receipt keys, a new member returned nothing](bugs/access/without-keys-an-outsider-returns-nothing.md)
 - [After trusted old copies, words came back before their list](bugs/access/words-came-back-before-their-list.md)
 
 ### Clients
@@ -241,7 +263,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A mending tore a corrected word apart](bugs/clients/a-mending-tore-words-apart.md)
 - [A reporter's note could destroy a colleague's lost words](bugs/clients/a-note-destroyed-lost-words.md)
 - [A program's state was saved, and did nothing](bugs/clients/a-programs-state-did-nothing.md)
-- [A refused transaction turns 10⁶ into 106 (open)](bugs/clients/a-refused-transaction-lost-formatting.md)
+- [A refused transaction turns 10⁶ into 106](bugs/clients/a-refused-transaction-lost-formatting.md)
 - [After a restore, a lost value came back over a colleague's correction](bugs/clients/a-remade-field-undid-a-correction.md)
 - [After a restore, a reply was shown to nobody](bugs/clients/a-reply-was-lost-with-its-comment.md)
 - [A reporter's shorter embargo was called saved](bugs/clients/a-reporters-shorter-embargo-was-called-saved.md)
@@ -284,13 +306,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The npm client's `saved` rejected an edit that was then saved](bugs/clients/saved-rejected-after-renew.md)
 - [Opening a story again removed its watcher](bugs/clients/second-open-removed-the-watcher.md)
 - [A second restore doubled the words of a user who has two laptops](bugs/clients/second-restore-doubled-words.md)
-- [Spare writes were missed offline, or dropped (partly open)](bugs/clients/spare-writes-were-missed-or-dropped.md)
+- [Spare writes were missed offline, or dropped](bugs/clients/spare-writes-were-missed-or-dropped.md)
 - [`tail` ended with a stack trace](bugs/clients/tail-ended-with-a-stack-trace.md)
 - [`tail` went silent when its folder failed](bugs/clients/tail-went-silent.md)
 - [The editor keeps taking keys while its storage lags (open)](bugs/clients/the-editor-takes-keys-while-storage-lags.md)
 - [The example page was blank after an install from git](bugs/clients/the-example-failed-after-an-install-from-git.md)
 - [The npm client kept a denied story](bugs/clients/the-npm-client-kept-a-denied-story.md)
 - [The storage alarm never ended](bugs/clients/the-storage-alarm-never-ended.md)
+- [Unreadable bytes were reported to nobody](bugs/clients/unreadable-bytes-were-reported-to-nobody.md)
 - [`upToDate` gave old text](bugs/clients/up-to-date-in-a-story-that-was-open.md)
 - [The npm client called a story up to date that lacked saved edits](bugs/clients/up-to-date-with-old-text.md)
 - [A tab sent most of an upload again while it dialled the node that had it](bugs/clients/upload-was-sent-again-while-redialling.md)
@@ -316,6 +339,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [One slow fsync stopped a node that was catching up](bugs/disks/a-slow-fsync-stopped-a-node-that-was-catching-up.md)
 - [Two old disks gave old text, though the third home knew that one was old](bugs/disks/a-snapshot-relied-on-an-old-disk.md)
 - [A store with a hole stopped its node at every start](bugs/disks/a-store-with-a-hole-stopped-its-node.md)
+- [A wrong `cluster.key` looked like ruined disks](bugs/disks/a-wrong-secret-looked-like-ruined-disks.md)
 - [An older build opened a newer data folder, and left it looking damaged](bugs/disks/an-older-build-opened-a-newer-folder.md)
 - [A story that no node can load keeps its shard from being refilled (open)](bugs/disks/an-unloadable-story-stops-a-refill.md)
 - [A story that did not load stopped its node at every start](bugs/disks/an-unreadable-story-stopped-its-node.md)
@@ -352,14 +376,18 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 - [A bad filter was called an outage](bugs/editor/a-bad-filter-was-called-an-outage.md)
 - [A bulk merge blamed the wrong colleague for a wipe](bugs/editor/a-bulk-merge-blamed-the-wrong-wiper.md)
+- [A card missed the far end of a long sentence](bugs/editor/a-card-missed-the-far-end-of-a-long-sentence.md)
 - [A card named a suggestion's accepter as its writer](bugs/editor/a-card-named-the-accepter.md)
 - [A caret went to a row that was added above it](bugs/editor/a-caret-went-to-a-row-added-above.md)
 - [A cell that was cut with its tab could not be pasted back](bugs/editor/a-cell-cut-with-its-tab-was-refused.md)
 - [A cell can join a row that is added at the same time](bugs/editor/a-cell-joins-a-row-that-is-added-at-once.md)
+- [A check covered another wording](bugs/editor/a-check-covered-another-wording.md)
+- [A chosen subject was dropped](bugs/editor/a-chosen-subject-was-dropped.md)
 - [An edit that had missed seventeen people's changes marked only sixteen](bugs/editor/a-claim-named-only-16-authors.md)
 - [A click accepted a suggestion that had only just come](bugs/editor/a-click-accepted-a-suggestion-that-had-just-come.md)
 - [A click during a bulk merge replaced another figure](bugs/editor/a-click-in-a-bulk-merge-replaced-another-figure.md)
 - [A comment lost its moved sentence once an end had been replaced](bugs/editor/a-comment-lost-its-moved-sentence.md)
+- [A comment on one's own suggested words was lost](bugs/editor/a-comment-on-suggested-words-was-lost.md)
 - [A copy from History took the struck-out words too](bugs/editor/a-copy-from-history-took-struck-out-words.md)
 - [A crash during a sign-out left the user's stories in the browser](bugs/editor/a-crash-left-a-signed-out-users-stories.md)
 - [A crash of the browser undid a sign-out, or a sign-in](bugs/editor/a-crash-undid-a-sign-out.md)
@@ -374,30 +402,36 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A failed redraw could leave the old text on screen](bugs/editor/a-failed-redraw-left-the-old-text.md)
 - [A figure wrapped in its cell](bugs/editor/a-figure-wrapped-in-its-cell.md)
 - [A flash hid unsent changes](bugs/editor/a-flash-hid-unsent-changes.md)
+- [A flash missed its buyers in silence](bugs/editor/a-flash-missed-its-buyers-in-silence.md)
 - [A flood held up others' cards](bugs/editor/a-flood-held-up-others-cards.md)
 - [A flood waited as one job of the review for each letter](bugs/editor/a-flood-was-a-job-for-each-letter.md)
+- [A held item could not be corrected](bugs/editor/a-held-item-could-not-be-corrected.md)
 - [A held lock kept keys off the disk](bugs/editor/a-held-lock-kept-keys-off-the-disk.md)
 - [A cloned Java laptop's merged sentence was not marked](bugs/editor/a-java-clones-sentence-was-not-marked.md)
 - [A key whose row had been moved away had no card](bugs/editor/a-key-after-a-move-had-no-card.md)
+- [A key went into the next row after its own was deleted](bugs/editor/a-key-followed-a-deleted-row.md)
 - [A kill that was left in doubt for five minutes could not be sent from its dialog](bugs/editor/a-kill-in-doubt-was-refused-for-ever.md)
 - [A passage that was retyped long after its cut lost a correction without a mark](bugs/editor/a-late-retyping-had-no-mark.md)
 - [One of a link's two addresses was dropped with no card](bugs/editor/a-links-second-address-had-no-card.md)
 - [A lost list was called "words by (access)"](bugs/editor/a-lost-list-was-called-words.md)
 - [A misspelt own name locked everybody out](bugs/editor/a-misspelt-own-name-locked-a-story.md)
+- [A row that was added during a change of columns had no card](bugs/editor/a-new-row-missed-a-new-column.md)
 - [After a change of time zone, passing through the embargo's field moved the embargo](bugs/editor/a-new-time-zone-moved-the-embargo.md)
 - [A paste joined a shifted figure, or an icon's name](bugs/editor/a-paste-joined-a-shifted-figure.md)
 - [A paste with a link joined two lines' figures](bugs/editor/a-paste-with-a-link-joined-figures.md)
-- [A pasted cell can run into a figure (open)](bugs/editor/a-pasted-cell-runs-into-a-figure.md)
+- [A pasted picture vanished, and its caption became body text](bugs/editor/a-pasted-caption-became-body-text.md)
+- [A pasted cell could run into a figure](bugs/editor/a-pasted-cell-runs-into-a-figure.md)
 - [A pasted cell split its row](bugs/editor/a-pasted-cell-split-its-row.md)
 - [A paragraph that was pasted above a table joined its first cell](bugs/editor/a-pasted-paragraph-joined-a-first-cell.md)
 - [A picture in a pasted table shifted its row](bugs/editor/a-pasted-picture-shifted-a-row.md)
-- [A pasted quotation loses its marks (open)](bugs/editor/a-pasted-quotation-loses-its-marks.md)
+- [A pasted quotation lost its marks](bugs/editor/a-pasted-quotation-loses-its-marks.md)
 - [A private story's hand-in reached nobody](bugs/editor/a-private-hand-in-reached-nobody.md)
 - [A PUT among many typists hid a clash](bugs/editor/a-put-in-a-crowd-hid-a-clash.md)
 - [A quick drag moved one digit of a figure](bugs/editor/a-quick-drag-moved-one-digit.md)
-- [A redo can split a colleague's row (open)](bugs/editor/a-redo-splits-a-colleagues-row.md)
+- [A redo could split a colleague's row](bugs/editor/a-redo-splits-a-colleagues-row.md)
 - [A reply split a suggested figure](bugs/editor/a-reply-split-a-suggested-figure.md)
 - [A restore kept later formatting](bugs/editor/a-restore-kept-later-formatting.md)
+- [A restore merged two rows, or put a figure under another heading](bugs/editor/a-restore-merged-two-rows.md)
 - [Restoring a paragraph deleted the first word of the next](bugs/editor/a-restored-paragraph-took-the-next-ones-word.md)
 - [A restored sentence took the next one's new first word](bugs/editor/a-restored-sentence-took-a-replaced-word.md)
 - [A suggested exponent was only half raised](bugs/editor/a-retyped-exponent-was-half-raised.md)
@@ -414,9 +448,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A sign-off hid its desk and language](bugs/editor/a-sign-off-hid-its-desk-and-language.md)
 - [A sign-off did not list a comment that came meanwhile](bugs/editor/a-sign-off-missed-a-late-comment.md)
 - [A sign-out drops an unposted comment](bugs/editor/a-sign-out-drops-an-unposted-comment.md)
+- [A silent connection hid a correction from a sign-off](bugs/editor/a-silent-connection-hid-a-correction-from-a-sign-off.md)
 - [A spreadsheet's single cell is refused beside other words](bugs/editor/a-single-cell-is-refused-beside-words.md)
 - [A spare write lacked a colleague's batch](bugs/editor/a-spare-write-lacked-a-colleagues-batch.md)
 - [A suggested item lost its bullet](bugs/editor/a-suggested-item-lost-its-bullet.md)
+- [A suggestion lost its thread at each key](bugs/editor/a-suggestion-lost-its-thread.md)
 - [A suggestion that was typed away stayed drawn](bugs/editor/a-suggestion-that-was-typed-away-stayed-drawn.md)
 - [A suggestion that was being typed undid a correction](bugs/editor/a-suggestion-undid-a-correction.md)
 - [A suggestion's first second was not saved](bugs/editor/a-suggestions-first-second-was-not-saved.md)
@@ -426,12 +462,15 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A woken copy was called fresh](bugs/editor/a-woken-copy-was-called-fresh.md)
 - [A word that was put back, or typed, where a colleague had cut others had no mark](bugs/editor/a-word-among-cut-words-had-no-mark.md)
 - [A word processor's comment stripped pasted styles](bugs/editor/a-word-comment-stripped-pasted-styles.md)
+- [A writer was not told of an answer that overtook her](bugs/editor/a-writer-was-not-told-of-an-answer.md)
 - [A claimed acceptance could be a letter off](bugs/editor/an-acceptance-could-be-a-letter-off.md)
 - [An accepted suggestion broke paragraphs' styles](bugs/editor/an-accepted-suggestion-broke-paragraph-styles.md)
 - [An accepted suggestion met a change and opened no card](bugs/editor/an-accepted-suggestion-opened-no-card.md)
 - [A suggestion that was accepted under a selection was drawn twice](bugs/editor/an-accepted-suggestion-was-drawn-twice.md)
 - [An answer changed what Delete took](bugs/editor/an-answer-changed-what-delete-took.md)
+- [An archived story's copy stayed in an online browser](bugs/editor/an-archived-storys-copy-stayed.md)
 - [A key just after opening the big story waited three seconds](bugs/editor/an-early-key-waited-for-every-stamp.md)
+- [An erased copy left an empty row](bugs/editor/an-erased-copy-left-an-empty-row.md)
 - [An input method's suggestion left the old text on screen](bugs/editor/an-input-methods-suggestion-stayed.md)
 - [A reporter's offline embargo was dropped in silence](bugs/editor/an-offline-embargo-was-dropped-in-silence.md)
 - [A suggestion of release 0.2 opened no card](bugs/editor/an-old-suggestion-opened-no-card.md)
@@ -449,10 +488,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [One Backspace took two spaces at the start of a line](bugs/editor/backspace-took-two-spaces.md)
 - [The browser benchmark could wait for ever, and say nothing](bugs/editor/browser-benchmark-could-wait-for-ever.md)
 - [A change that came in a catch-up left a merged sentence unmarked](bugs/editor/catch-up-left-a-clash-unmarked.md)
-- [Cells that are cut across two rows cannot be pasted back](bugs/editor/cells-cut-across-rows-are-refused.md)
+- [Cells that were cut across two rows could not be pasted back](bugs/editor/cells-cut-across-rows-are-refused.md)
 - ["Checked" cleared a mark that nobody had read](bugs/editor/check-cleared-an-unread-mark.md)
 - [A cloned browser hung for good at Sign off](bugs/editor/clone-hung-at-sign-off.md)
 - [A cloned browser's edits lost their marks](bugs/editor/clone-lost-its-marks.md)
+- [Four commands acted elsewhere, or said the wrong thing](bugs/editor/commands-missed-their-field.md)
 - [Comments do not follow two kinds of cut](bugs/editor/comments-do-not-follow-two-cuts.md)
 - [Comments left their words](bugs/editor/comments-left-their-words.md)
 - [A word that was being composed got doubled letters](bugs/editor/composition-guard-missed-an-edit.md)
@@ -468,6 +508,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A first visit during a rolling upgrade gave a blank page](bugs/editor/first-visit-in-an-upgrade-was-blank.md)
 - [Going back from a story lost the list's place](bugs/editor/going-back-lost-the-lists-place.md)
 - [Half a comment kept a story on the screen](bugs/editor/half-a-comment-kept-a-story-on-screen.md)
+- [Half of a move could be accepted](bugs/editor/half-a-move-could-be-accepted.md)
 - [Home and End stopped at a number in Arabic](bugs/editor/home-and-end-stopped-at-a-number.md)
 - [Home and End passed a suggested line break](bugs/editor/home-passed-a-suggested-break.md)
 - [Choosing among emoji in an input method saved a wrong one too](bugs/editor/input-method-saved-two-emoji.md)
@@ -475,6 +516,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Keep turned 10⁶ into 106](bugs/editor/keep-flattened-a-raised-figure.md)
 - [With Suggest on, Keep struck out one more letter at each press](bugs/editor/keep-struck-out-letters-under-suggest.md)
 - [Keys missed an empty cell](bugs/editor/keys-missed-an-empty-cell.md)
+- [Keys on suggested words changed the story](bugs/editor/keys-on-suggested-words-changed-the-story.md)
+- [Keys went into another cell than the one that was pointed at](bugs/editor/keys-went-into-another-cell.md)
 - [Words typed after the accepted wording were lost](bugs/editor/later-words-of-an-accepted-suggestion-were-lost.md)
 - [This laptop's rows ignored the filters](bugs/editor/local-rows-ignored-the-filters.md)
 - [A merged sentence had no mark if one of the two edits lay just outside it](bugs/editor/merged-sentences-without-a-mark.md)
@@ -484,12 +527,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Moving an embargo dropped a correction](bugs/editor/moving-an-embargo-dropped-a-correction.md)
 - [The dialog said "Nothing was sent" of a sign-off that went out](bugs/editor/nothing-was-sent-after-a-second-try.md)
 - [Notices said that edits were on the laptop when its storage had failed](bugs/editor/notices-said-edits-were-on-the-laptop.md)
+- [One undo took back two suggestions](bugs/editor/one-undo-took-two-suggestions.md)
 - [Overlapping cuts cost the review more than their number (open)](bugs/editor/overlapping-cuts-cost-the-review-too-much.md)
 - [The page loaded itself again every second, for ever](bugs/editor/page-loaded-itself-for-ever.md)
 - [Pasted cells shifted the columns](bugs/editor/pasted-cells-shifted-the-columns.md)
 - [Pasted cents joined their dollars](bugs/editor/pasted-cents-joined-their-dollars.md)
 - [The test of two rival contents expected a winner](bugs/editor/race-test-expected-a-winner.md)
-- [Pasted figures are raised or joined by what holds them (open)](bugs/editor/raised-figures-were-judged-by-one-element.md)
+- [Pasted figures were raised or joined by what held them](bugs/editor/raised-figures-were-judged-by-one-element.md)
 - [A clone's merged sentence, and those of a large edit, were not marked](bugs/editor/remade-edits-lost-their-marks.md)
 - [Removing invisible characters from a headline could block the sign-off](bugs/editor/removing-invisible-characters-blocked-a-sign-off.md)
 - [Removing invisible characters joined two lines' figures](bugs/editor/removing-invisibles-joined-lines.md)
@@ -513,29 +557,36 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Shift+Home took suggested paragraphs](bugs/editor/shift-home-took-suggested-paragraphs.md)
 - [Shift+Right selected a struck-out letter](bugs/editor/shift-right-selected-a-struck-letter.md)
 - [A sign-off was refused under "Saved", as its laptop moved to another node](bugs/editor/sign-off-refused-during-a-move.md)
+- [Six lists held up a kill](bugs/editor/six-lists-held-up-a-kill.md)
 - [Small faults of input, and of closed stories in the npm client](bugs/editor/small-faults-of-input-and-closed-stories.md)
+- [A denied story was "Catching up", and two things did not fit a phone](bugs/editor/small-faults-of-phones-and-denials.md)
 - [Spare writes miss two cases](bugs/editor/spare-writes-miss-two-cases.md)
 - [With Suggest on, some actions changed the story](bugs/editor/suggest-let-some-actions-through.md)
 - [Suggested digits were drawn twice](bugs/editor/suggested-digits-were-drawn-twice.md)
 - [Suggested keys hid later mentions](bugs/editor/suggested-keys-hid-later-mentions.md)
 - [Suggested keys joined two cells](bugs/editor/suggested-keys-joined-two-cells.md)
-- [Suggested keys stay raised (open)](bugs/editor/suggested-keys-stay-raised.md)
+- [Suggested keys stay raised](bugs/editor/suggested-keys-stay-raised.md)
 - [Suggested keys use up a writer's share (open)](bugs/editor/suggested-keys-use-up-a-share.md)
 - [Suggestions lost their formatting](bugs/editor/suggestions-lost-their-formatting.md)
 - [The caret could not enter suggested words](bugs/editor/the-caret-missed-suggested-words.md)
+- [The cluster's page knew only its own node](bugs/editor/the-cluster-page-knew-only-its-own-node.md)
 - [The npm client took any headline](bugs/editor/the-npm-client-took-any-headline.md)
 - [The offline list applies few filters](bugs/editor/the-offline-list-applies-few-filters.md)
 - [The rest of a suggestion waited for its writer](bugs/editor/the-rest-of-a-suggestion-waited-for-its-writer.md)
 - [An edit above the screen garbled it, and keys then changed other characters](bugs/editor/the-screen-differed-from-the-story.md)
 - [The rule for tables applied to a sign-off's clean-up](bugs/editor/the-tables-rule-met-a-sign-offs-clean-up.md)
-- [Home, End and Shift+Up differ with Suggest on (open)](bugs/editor/three-keys-differ-under-suggest.md)
+- [Home, End and Shift+Up differ with Suggest on](bugs/editor/three-keys-differ-under-suggest.md)
 - [The top bar's buttons moved under the pointer](bugs/editor/top-bar-buttons-moved.md)
 - [Two desks opened no card](bugs/editor/two-desks-opened-no-card.md)
+- [Two editors sent one story twice](bugs/editor/two-editors-sent-one-story-twice.md)
 - [Two notices about embargoes wiped each other](bugs/editor/two-embargo-notices-wiped-each-other.md)
 - [Words that came and went left a wording that nobody had seen, without a mark](bugs/editor/two-passing-words-hid-a-wording.md)
+- [Two restores doubled a paragraph](bugs/editor/two-restores-doubled-a-paragraph.md)
+- [Two suggested figures read as one](bugs/editor/two-suggested-figures-read-as-one.md)
 - [Two undos flattened a figure](bugs/editor/two-undos-flattened-a-figure.md)
 - [Two wordings of a suggestion were joined](bugs/editor/two-wordings-of-a-suggestion-were-joined.md)
 - [Typing over a whole row joins the next](bugs/editor/typing-over-a-row-joins-the-next.md)
+- [Undo joined old words to a colleague's](bugs/editor/undo-joined-old-words-to-a-colleagues.md)
 - [Other ways of moving a sentence still let an undo bring back its old wording](bugs/editor/undo-of-a-copy-brought-back-old-wording.md)
 - [Undoing a move took back a colleague's correction](bugs/editor/undo-of-a-move-reverted-a-correction.md)
 - [A move that was redone, or had another paste in it, is not known for a move](bugs/editor/undo-of-a-redone-move-brought-back-old-wording.md)
@@ -558,7 +609,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An abandoned clearing landed after its sender had kept the embargo](bugs/embargoes/an-abandoned-clearing-landed-late.md)
 - [An erased half of a date blocked every sign-off](bugs/embargoes/an-erased-half-date-blocked-sign-offs.md)
 - [An undo saved a mistyped embargo](bugs/embargoes/an-undo-saved-the-mistake.md)
-- [A PATCH of fields could be called off only under an embargo (open)](bugs/embargoes/calling-off-needed-an-embargo-in-force.md)
+- [A PATCH of fields could be called off only under an embargo](bugs/embargoes/calling-off-needed-an-embargo-in-force.md)
 - [After two crossed PATCHes, a reporter lifted an embargo](bugs/embargoes/crossed-patches-let-a-reporter-lift-an-embargo.md)
 - [In Firefox, Enter after one digit did not set the embargo](bugs/embargoes/enter-set-nothing-in-firefox.md)
 - [Half of a date no longer blocked a colleague's sign-off](bugs/embargoes/half-a-date-blocked-only-its-writer.md)
@@ -683,6 +734,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A PATCH that moved many linked lines ended a node](bugs/quotas/moving-linked-lines-ended-a-node.md)
 - [The ninjs of millions of control characters ended a node](bugs/quotas/ninjs-of-control-characters-ended-a-node.md)
 - [Pipelined requests of tiny headers killed a node](bugs/quotas/pipelined-headers-kill-a-node.md)
+- [A story's sealed pages were not counted until its next edit](bugs/quotas/sealed-pages-were-not-counted.md)
 - [Bodies sent a byte at a time used up a node's direct memory](bugs/quotas/slow-bodies-keep-their-buffers.md)
 - [A slow client was cut off before it could read its 503](bugs/quotas/slow-put-missed-its-refusal.md)
 - [Large edits on slow lines starved](bugs/quotas/slow-uploads-starved.md)
@@ -760,6 +812,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [One user's refusal was given to others](bugs/search/one-users-refusal-was-shared.md)
 - [Paging dropped stories across a refill or a move](bugs/search/paging-across-a-refill.md)
 - [A story that was sent back reached only one of its reporters](bugs/search/returned-copy-reached-one-reporter.md)
+- [Rui answered for Rui Costa](bugs/search/rui-answered-for-rui-costa.md)
 - [Search cut a large story short, and said that it was whole](bugs/search/search-cut-large-stories-short.md)
 - [Search said `partial` for 20 s after a blackout](bugs/search/search-is-partial-after-a-blackout.md)
 - [Search lagged by over 3 s, and said that it was whole](bugs/search/search-lagged-and-said-whole.md)
@@ -767,6 +820,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Search missed Greek, Cyrillic and combining accents](bugs/search/search-missed-accents.md)
 - [Search missed words after 450,000 different ones, and said that it was whole](bugs/search/search-missed-late-words.md)
 - [Search missed words beside invisible marks, and called its answer whole](bugs/search/search-missed-words-beside-invisible-marks.md)
+- [Search showed words that were not saved](bugs/search/search-showed-unsaved-words.md)
 - [The desk called a list whole on a home that had missed a story](bugs/search/search-whole-on-a-home-that-missed-edits.md)
 - [Answers were partial whenever the indexer was behind](bugs/search/stalled-indexer-made-answers-partial.md)
 - [After a restore with more shards, the desk forgot that a story was on the wire](bugs/search/successor-lost-its-wire-state.md)
@@ -784,11 +838,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A stall split a test's undo step](bugs/tests/a-stall-split-a-tests-undo-step.md)
 - [A test demanded two pushes that the feed could reorder](bugs/tests/a-test-demanded-an-order-that-the-feed-lacks.md)
 - [A test typed before the caret was back](bugs/tests/a-test-typed-before-the-caret-was-back.md)
+- [A test undid for ever](bugs/tests/a-test-undid-for-ever.md)
 - [The test of backlogs was made easier](bugs/tests/backlogs-got-an-easier-test.md)
 - [Some checks could not fail](bugs/tests/checks-that-showed-nothing.md)
 - [Some expected failures were not among the known issues](bugs/tests/expected-failures-were-not-listed.md)
 - [The tests of a failover were loosened](bugs/tests/failover-tests-were-loosened.md)
 - [Tests demanded five seconds beside the rest of the suite](bugs/tests/five-seconds-by-the-clock.md)
+- [Issuing tokens used up the wait for a cluster](bugs/tests/issuing-tokens-used-up-a-wait.md)
 - [Long web tests ran out of time on full processors](bugs/tests/long-web-tests-ran-out-of-time.md)
 - [Eight other checks were loosened](bugs/tests/other-checks-were-loosened.md)
 - [A backup's progress was taken for a second error](bugs/tests/progress-was-taken-for-an-error.md)
@@ -806,6 +862,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 - [Words that always got 504 kept their hold back](bugs/wire-scripts-and-backups/a-504-kept-a-hold-back.md)
 - [A backlog froze a customer's saved place](bugs/wire-scripts-and-backups/a-backlog-froze-a-checkpoint.md)
+- [A backup counted its internal stories](bugs/wire-scripts-and-backups/a-backup-counted-internal-stories.md)
 - [Every backup to some shares failed at its last step](bugs/wire-scripts-and-backups/a-backup-failed-on-a-share.md)
 - [A backup had a successor, and not its archiving (partly open)](bugs/wire-scripts-and-backups/a-backup-spanned-an-archiving.md)
 - [A request got 200 for a sign-off with another revision](bugs/wire-scripts-and-backups/a-body-got-another-revisions-answer.md)
@@ -832,22 +889,22 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [With many delayed items, the feed withheld kills from healthy shards](bugs/wire-scripts-and-backups/a-full-cursor-withheld-kills.md)
 - [A story with too many sign-offs refused kills](bugs/wire-scripts-and-backups/a-full-story-refused-kills.md)
 - [A gap in a followed folder marked finished successors as unfinished](bugs/wire-scripts-and-backups/a-gap-unfinished-successors.md)
-- [A PUT with a good tag gets 412 after 100 that changed nothing](bugs/wire-scripts-and-backups/a-good-tag-gets-412-after-many-repeats.md)
+- [A PUT with a good tag got 412 after 100 that changed nothing](bugs/wire-scripts-and-backups/a-good-tag-gets-412-after-many-repeats.md)
 - [A held-up request brought back an old purchase](bugs/wire-scripts-and-backups/a-held-up-request-brought-back-a-purchase.md)
-- [A held-up write landed after a later one of the other kind (open)](bugs/wire-scripts-and-backups/a-held-up-write-landed-in-a-quiet-text.md)
+- [A held-up write landed after a later one of the other kind](bugs/wire-scripts-and-backups/a-held-up-write-landed-in-a-quiet-text.md)
 - [A hold waited behind words that could not be permitted](bugs/wire-scripts-and-backups/a-hold-waited-behind-delayed-words.md)
 - [A hold waited behind delayed words if a correction followed it](bugs/wire-scripts-and-backups/a-hold-waited-behind-its-correction.md)
 - [A former buyer got a hold, and never its lifting](bugs/wire-scripts-and-backups/a-hold-was-never-lifted-for-a-former-buyer.md)
 - [After a restore, a kill missed a customer who had the item](bugs/wire-scripts-and-backups/a-kill-after-a-restore-missed-a-buyer.md)
 - [It took a request to find that homes had stalled](bugs/wire-scripts-and-backups/a-kill-found-out-about-a-stall.md)
-- [A hold or a kill that 0.1.0 listed can get 404 after the upgrade (open)](bugs/wire-scripts-and-backups/a-kill-from-0.1.0-gets-404.md)
+- [A hold or a kill that 0.1.0 listed got 404 after the upgrade](bugs/wire-scripts-and-backups/a-kill-from-0.1.0-gets-404.md)
 - [A kill in a heavy story waited behind its readers, and got 503](bugs/wire-scripts-and-backups/a-kill-waited-behind-readers.md)
 - [A story in "English" went to no buyer of en](bugs/wire-scripts-and-backups/a-language-that-was-no-tag.md)
 - [A backlog of over 2,000 revised items was slow](bugs/wire-scripts-and-backups/a-large-backlog-was-slow.md)
 - [A late buyer got old words, and not their correction](bugs/wire-scripts-and-backups/a-late-buyer-got-words-without-their-correction.md)
 - [An editor was not told that her kill was too late](bugs/wire-scripts-and-backups/a-late-kill-was-not-reported.md)
 - [A kill that was filed late was never pushed](bugs/wire-scripts-and-backups/a-late-kill-was-passed-over.md)
-- [A late copy of a PUT with no tag spoils the next tag (open)](bugs/wire-scripts-and-backups/a-late-twin-spoils-a-tag.md)
+- [A late copy of a PUT with no tag spoiled the next tag](bugs/wire-scripts-and-backups/a-late-twin-spoils-a-tag.md)
 - [A script's unanswered write can land beside later keys (open)](bugs/wire-scripts-and-backups/a-late-write-lands-beside-later-keys.md)
 - [A customer's leaked secret could not be replaced](bugs/wire-scripts-and-backups/a-leaked-secret-could-not-be-replaced.md)
 - [After a restore, an item was "held" while customers used it](bugs/wire-scripts-and-backups/a-live-item-was-called-held.md)
@@ -857,15 +914,16 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A push customer whose record was lost missed a kill](bugs/wire-scripts-and-backups/a-lost-push-customer-misses-a-kill.md)
 - [A lost record cancelled what its customer was owed](bugs/wire-scripts-and-backups/a-lost-record-cancelled-what-was-owed.md)
 - [A customer whose record was lost misses a correction (open)](bugs/wire-scripts-and-backups/a-lost-record-drops-a-correction.md)
-- [A customer that had an item only by a lost update misses its correction (open)](bugs/wire-scripts-and-backups/a-lost-update-hides-a-correction.md)
+- [A customer that had an item only by a lost update missed its correction](bugs/wire-scripts-and-backups/a-lost-update-hides-a-correction.md)
 - [A customer whose URL was lost, but not its record, missed a kill](bugs/wire-scripts-and-backups/a-lost-url-cost-a-kill.md)
 - [A formatted table whose rows keep moving gains marks, until its PUTs get 413](bugs/wire-scripts-and-backups/a-moving-table-gains-marks.md)
 - [A script's new line became a bullet](bugs/wire-scripts-and-backups/a-new-line-became-a-bullet.md)
+- [Setting only a customer's URL gave it every item](bugs/wire-scripts-and-backups/a-new-url-sold-everything.md)
 - [A PUT put a note in the wrong row, though rows had names](bugs/wire-scripts-and-backups/a-note-in-the-wrong-named-row.md)
 - [A PATCH inserted `false` as a word](bugs/wire-scripts-and-backups/a-patch-inserts-false-as-a-word.md)
 - [A paused `archive` hung (open)](bugs/wire-scripts-and-backups/a-paused-archive-hung.md)
 - [A paused node took an expired token's edits](bugs/wire-scripts-and-backups/a-paused-node-took-an-expired-tokens-edits.md)
-- [A customer whose URL and place are both lost can miss a kill (open)](bugs/wire-scripts-and-backups/a-place-that-nobody-remembers.md)
+- [A customer whose URL and place were both lost could miss a kill](bugs/wire-scripts-and-backups/a-place-that-nobody-remembers.md)
 - [A plain `put` undid a correction](bugs/wire-scripts-and-backups/a-plain-put-undid-a-correction.md)
 - [A push dropped its URL's password](bugs/wire-scripts-and-backups/a-push-ignored-parts-of-http.md)
 - [A push ignored `Retry-After`](bugs/wire-scripts-and-backups/a-push-ignored-retry-after.md)
@@ -877,6 +935,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A PUT gets 413 in a very long story (open)](bugs/wire-scripts-and-backups/a-put-of-a-very-long-story-gets-413.md)
 - [A PUT of a few words could end a node (fixed)](bugs/wire-scripts-and-backups/a-put-took-memory-unasked.md)
 - [A quiet text forgot that a correction was taken in](bugs/wire-scripts-and-backups/a-quiet-text-forgot-a-taken-in-correction.md)
+- [A rebuild took a refused update from an offer that had lost its race](bugs/wire-scripts-and-backups/a-rebuild-adopted-a-beaten-offer.md)
 - [A kill that got 422 went out through an archived story's successor (open during an upgrade)](bugs/wire-scripts-and-backups/a-refused-kill-went-out-through-a-successor.md)
 - [A retry was refused for lack of room, although its first attempt went out](bugs/wire-scripts-and-backups/a-refused-retry-went-out.md)
 - [A user whose PUT got 412 was listed as a writer](bugs/wire-scripts-and-backups/a-refused-user-was-listed-as-a-writer.md)
@@ -885,21 +944,23 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A robot that repeated its file was locked out](bugs/wire-scripts-and-backups/a-repeating-robot-was-locked-out.md)
 - [A restarted deliverer pushed old revisions after newer ones](bugs/wire-scripts-and-backups/a-restarted-deliverer-pushed-old-revisions.md)
 - [A restarted node served no customer while the records' homes were down](bugs/wire-scripts-and-backups/a-restarted-node-had-no-customers.md)
-- [A restore listed a refused update, and renumbered a hold (partly open)](bugs/wire-scripts-and-backups/a-restore-listed-a-refused-update.md)
+- [A restore listed a refused update, and renumbered a hold](bugs/wire-scripts-and-backups/a-restore-listed-a-refused-update.md)
 - [After a restore, a refused sign-off went out, and one that had gone out was called withdrawn](bugs/wire-scripts-and-backups/a-restore-lost-the-votes.md)
+- [A restore without the old folder reopened archived stories, and only said so](bugs/wire-scripts-and-backups/a-restore-reopened-archived-stories.md)
 - [A restore undid `customer set`](bugs/wire-scripts-and-backups/a-restore-undid-customer-set.md)
-- [A hold or a kill that was taken during a backup can lose its slug (open)](bugs/wire-scripts-and-backups/a-restored-kill-lost-its-slug.md)
+- [A hold or a kill that was taken during a backup could lose its slug](bugs/wire-scripts-and-backups/a-restored-kill-lost-its-slug.md)
 - [A restored story showed a list that was not enforced](bugs/wire-scripts-and-backups/a-restored-list-was-not-enforced.md)
 - [After an outage, a kill that was sent again got 503 for good](bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md)
 - [A disk that returned undid a later `customer set`](bugs/wire-scripts-and-backups/a-returned-disk-undid-customer-set.md)
 - [`restore` missed an archiving when a folder's name was used again](bugs/wire-scripts-and-backups/a-reused-folder-name-hid-an-archiving.md)
 - [A running deliverer erased a lost customer's place](bugs/wire-scripts-and-backups/a-running-deliverer-erased-a-place.md)
 - [A script stripped a replaced figure](bugs/wire-scripts-and-backups/a-script-stripped-a-figure.md)
+- [A second restore forgot the first one's questions (partly open)](bugs/wire-scripts-and-backups/a-second-restore-forgot-the-first-ones-questions.md)
 - [A second restore of one backup undid `customer set`](bugs/wire-scripts-and-backups/a-second-restore-undid-customer-set.md)
 - [One poll at a node with a slow clock made the feed miss an item for good](bugs/wire-scripts-and-backups/a-slow-clock-lost-a-delayed-item.md)
 - [A slow handshake made an old PUT look new](bugs/wire-scripts-and-backups/a-slow-handshake-made-an-old-put-new.md)
 - [A node that was only slow refused honest edits](bugs/wire-scripts-and-backups/a-slow-node-refused-honest-edits.md)
-- [`cluster recover` from a stale disk gave a customer every item (partly open)](bugs/wire-scripts-and-backups/a-stale-disk-gave-unbought-words.md)
+- [`cluster recover` from a stale disk gave a customer every item](bugs/wire-scripts-and-backups/a-stale-disk-gave-unbought-words.md)
 - [A story that was archived twice lost its wire items](bugs/wire-scripts-and-backups/a-successor-lost-its-wire-items.md)
 - [A successor of a story with a lost list admitted nobody](bugs/wire-scripts-and-backups/a-successor-of-stand-ins-admitted-nobody.md)
 - [A tab in a slug made NewsML-G2 invalid](bugs/wire-scripts-and-backups/a-tab-made-newsml-invalid.md)

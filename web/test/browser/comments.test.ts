@@ -276,6 +276,7 @@ test("a sign-off that was opened offline lists a comment that came meanwhile, an
   await comment(dev, "12", "Do not send.");
   await dev.says("Saved");
   await ana.button("Sign off…").click();
+  await ana.button("Send to the wire").waitFor();
   ana.proxy.mend();
 
   await ana.page.getByRole("dialog").getByText("Do not send.").waitFor();

@@ -71,6 +71,7 @@ test("on a phone, with four people in the story, nothing is off screen, and each
   await ana.says("Saved");
   await ana.button("Wire").click();
   await ana.button("Sign off…").click();
+  await ana.button("Send to the wire").waitFor();
   expect(await offScreen()).toEqual([]);
 });
 

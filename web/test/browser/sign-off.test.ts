@@ -15,7 +15,12 @@ import {
 import type { Tab } from "./support/tab";
 
 const dialogOf = (tab: Tab) => tab.page.getByRole("dialog");
-const shownWords = (tab: Tab) => dialogOf(tab).locator(".cm-line").allTextContents();
+
+/** The dialog opens only once the story has caught up. */
+async function shownWords(tab: Tab): Promise<string[]> {
+  await dialogOf(tab).waitFor();
+  return dialogOf(tab).locator(".cm-line").allTextContents();
+}
 
 async function send(tab: Tab): Promise<void> {
   await dialogOf(tab).getByRole("button", { name: /^Send/ }).click();
@@ -710,6 +715,7 @@ test("a headline or a note that is forged as a field is neither shown nor sent",
 
   await ana.button("Sign off…").click();
 
+  await dialogOf(ana).waitFor();
   expect(await dialogOf(ana).locator("dd").allTextContents()).toEqual([
     "FORGED",
     "No headline",
@@ -810,7 +816,12 @@ test("a colleague's embargo does not mix with the one that is being typed", asyn
   await ana.page.getByLabel("Embargo").focus();
   await ana.type("05022099");
 
-  await patchFields({ embargo: "2099-05-01T18:00:00Z" });
+  // Her first key stores that the embargo is unfinished, so his change needs the tag after that.
+  const change = async () => {
+    const tagged = { "If-Match": (await patchFields({})).headers.get("ETag") };
+    return (await patchFields({ embargo: "2099-05-01T18:00:00Z" }, tagged)).status;
+  };
+  await expect.poll(change).toBe(200);
   await ana.page.getByText("ben has made it").waitFor();
   await ana.type("0900A");
   await ana.press("Enter");

@@ -15,10 +15,12 @@ import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.ShardDigests;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
@@ -45,6 +47,7 @@ final class DecodingDamageTest {
     eve.sign("libel", "kill", eve.sign("libel", "release", null));
     eve.share("secret", "{'users':{'eve':'manage'}}");
     String signOffs = SignOffs.storedAs("libel");
+    awaitNoLogsOf(List.of("libel", "secret", "sound", signOffs, AccessRecord.copiesOf("secret")));
 
     damage(
         new Disk.DeleteRange(DiskLayout.storyPrefix(signOffs), lastKeyOf(signOffs)),
@@ -67,6 +70,23 @@ final class DecodingDamageTest {
       eventually(() ->
           assertThatThrownBy(() -> new HistoryReader(admin).savedOnDisks("verdict"))
               .hasMessageContaining("verdict is damaged"));
+    }
+  }
+
+  /// A node loads each story that has a log soon after its start. It would find the damage before
+  /// any list did, and then call all of that shard partial.
+  private void awaitNoLogsOf(List<String> stories) {
+    for (var node : cluster.nodes()) {
+      Shards shards = NodeConfig.read(node.config()).shards();
+      eventually(() ->
+          assertThat(
+                  DataFolder.inspect(
+                          node.data(),
+                          DiskLayout.allDigestsPrefix(),
+                          entries -> ShardDigests.sum(shards, entries))
+                      .orElseThrow())
+              .flatMap(ShardDigests::unsettled)
+              .doesNotContainAnyElementsOf(stories));
     }
   }
 
