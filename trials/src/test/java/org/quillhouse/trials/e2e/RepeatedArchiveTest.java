@@ -146,7 +146,7 @@ class RepeatedArchiveTest {
       lost.forEach(cluster::start);
       lost.forEach(cluster::awaitReady);
 
-      assertThat(run(cluster, "cluster recover").stderr())
+      assertThat(run(cluster, "cluster recover --keep-tokens").stderr())
           .contains("budget.5181 is gone", "archive budget");
 
       assertThat(run(cluster, "archive budget").stderr())
