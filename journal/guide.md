@@ -147,6 +147,26 @@ The [words](#words) that the entries share are at the end.
 | [Archiving](decisions/archiving.md) | A ruined story is closed, and its text goes on under a new id. |
 | [Restricted stories](decisions/restricted-stories.md) | The access list travels ahead of votes and edits, so a removed user gets no later edit, with no clock. |
 
+## Rules in place of guesses
+
+Each of these replaced code that guessed, after a loss, about a request with no tag, or about what a user meant.
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [Access from before a loss](decisions/access-from-before-a-loss.md) | A story that had a list is closed until an admin confirms one. The oracle had failed 29 of 100 seeds. |
+| [The wire waits for an admin](decisions/the-wire-waits-for-an-admin.md) | After a loss, customers get only holds and kills until `confirm`. |
+| [A restore never guesses a verdict](decisions/a-restore-never-guesses-a-verdict.md) | A request with no verdict gets 410, and a hold or a kill is filed again. |
+| [Every write counts](decisions/every-write-counts.md) | A write with no tag only fills what was never written. An unchanged PUT now costs a ledger's entry. |
+| [News after the request](decisions/news-after-the-request.md) | Every offer waits for another rack's answer. It costs a save about 1.5 ms. |
+| [A week to found](decisions/a-week-to-found.md) | An unused folder founds a cluster only within a week of `init`. |
+| [Typed keys are kept](decisions/typed-keys-are-kept.md) | A spare write goes only once the log has it, or its user removes it. |
+| [A step is remade once](decisions/a-step-is-remade-once.md) | All remakes of a clone's steps share one author. |
+| [Tables are a grid](decisions/table-grid.md) | A key goes into the cell that was pointed at, and only commands change columns. |
+| [Undo](decisions/undo-only-your-own.md) | It skips what a colleague has changed since, and says so. |
+| [A suggestion has wordings](decisions/a-suggestion-has-wordings.md) | It stays its writer's until it is answered, and is accepted whole. |
+| [Comments follow ids](decisions/comments-follow-ids.md) | A paste, an undo and a restore note which characters they copy. |
+| [Figures that touch in a paste](decisions/figures-that-touch-in-a-paste.md) | Digits that were drawn differently are kept apart, and the user is asked. |
+
 ## Testing
 
 | Entry | Decision and outcome |

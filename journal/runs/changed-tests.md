@@ -1356,3 +1356,14 @@ The same tester read each hunk that took a line from a test as it landed, and di
 | `SimulationTest` runs 5,000 seeds on any machine | Stricter on small machines |
 
 The tester's own changes to trials/promises are [listed with their run](rules-tried-in-0.4.0.md#the-independent-check). Three of them excuse something, and they have had no second reader.
+
+### Changes after the last reading
+
+These were made to get the merged work through its first whole run. **They have had no second reader.**
+
+| Change | Why |
+| --- | --- |
+| `DecodingDamageTest` waits until its stories have no logs before it damages them | It needs a list to be the first to meet the damage. It had raced the 8 s after which a node loads stories with logs, and the index now loads them at once. Its assertions are the same. |
+| Three browser tests wait for the sign-off's dialog before they read it | The dialog now opens only once the story has caught up. |
+| "a colleague's embargo does not mix" sends the tag | A half-typed embargo counts as written. |
+| `RepeatedArchiveTest` rebuilds with `--keep-tokens` | A rebuild of every shard now voids staff's tokens. |
