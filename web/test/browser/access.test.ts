@@ -41,7 +41,12 @@ test("the keyboard alone reaches every control, and the text is no trap", async 
   const ana = await arrive("ana");
   await ana.button("Look on the desk").waitFor();
   const controls = await ana.page.evaluateHandle(() => ({
-    all: [...document.querySelectorAll(":is(a, button, input, select, textarea):not([hidden])")],
+    // A menu's items are reached from its button, by the arrow keys.
+    all: [
+      ...document.querySelectorAll(
+        ":is(a, button, input, select, textarea):not([hidden], [role=menuitem])",
+      ),
+    ],
     reached: new Set<Element | null>(),
   }));
   const isAt = (index: number) =>

@@ -285,7 +285,9 @@ export class CommentsPane implements Pane {
     const focused = document.activeElement;
     for (const [thread, card] of this.#cards) {
       // A colleague's resolve must not take away a reply that is being written.
-      if (card.isBeingAnswered) shown.add(thread);
+      // A rebase makes every thread anew, and then only a draft is worth an old card.
+      const isCurrent = this.#threads.find(thread.id) === thread;
+      if (card.hasDraft || (card.isBeingAnswered && isCurrent)) shown.add(thread);
       if (shown.has(thread)) continue;
       if (card.element.contains(focused)) this.#panel.element.focus();
       card.element.remove();
