@@ -428,6 +428,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A private story's hand-in reached nobody](bugs/editor/a-private-hand-in-reached-nobody.md)
 - [A PUT among many typists hid a clash](bugs/editor/a-put-in-a-crowd-hid-a-clash.md)
 - [A quick drag moved one digit of a figure](bugs/editor/a-quick-drag-moved-one-digit.md)
+- [A rebase showed a comment twice](bugs/editor/a-rebase-showed-a-comment-twice.md)
 - [A redo could split a colleague's row](bugs/editor/a-redo-splits-a-colleagues-row.md)
 - [A reply split a suggested figure](bugs/editor/a-reply-split-a-suggested-figure.md)
 - [A restore kept later formatting](bugs/editor/a-restore-kept-later-formatting.md)

@@ -31,7 +31,8 @@ final class PlantedBugsTest {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  private static final int SEEDS = 2_000;
+  /// The seeds that `SimulationTest` runs. A search ends at its first failure.
+  private static final int SEEDS = 5_000;
 
   private static final Pattern SIMULATOR = Pattern.compile("simulator(?: with (\\w+))?");
   private static final Pattern SEED_FAILS = Pattern.compile("The first to fail: Seed (\\d+) .*");
