@@ -65,7 +65,7 @@ final class RecoverCommand implements Callable<Integer> {
               + " still held is lost.")
   List<String> givenUp = List.of();
 
-  /// Spares all staff a new sign-in after a rebuild of every shard; there is no gain to measure. It
+  /// Spares everybody a new token after a rebuild of every shard; there is no gain to measure. It
   /// is off because a revocation that only the lost disks had would be undone. Use it only if
   /// nobody was revoked while a surviving node was down or cut off. See
   /// journal/bugs/access/a-rebuild-forgot-a-revocation.md.
@@ -73,7 +73,7 @@ final class RecoverCommand implements Callable<Integer> {
       names = "--keep-tokens",
       description =
           "Gives your word that nobody was revoked while a surviving node was away, so that a rebuild"
-              + " of every shard need not void all staff's tokens.")
+              + " of every shard need not void every token.")
   boolean keepsTokens;
 
   /// For each stranded shard, the other nodes that its homes must copy. It is settled at the start,
@@ -127,9 +127,9 @@ final class RecoverCommand implements Callable<Integer> {
           stranded.stream().filter(it -> silentSources(first, List.of(it)).isEmpty()).toList();
       // A revocation is on two homes of every shard, so any shard with two good homes knows of it.
       if (!keepsTokens && !lost.isEmpty() && stranded.size() == first.placements().size()) {
-        nodes.voidStaffTokens();
+        nodes.voidTokens();
         progress.say(
-            "Every shard has lost two disks, and revocations may be lost with them. So all staff's tokens are now void: issue new ones, or have people sign in again. Repeat any recent revocation of a customer.");
+            "Every shard has lost two disks, and revocations may be lost with them. So every token is now void. Give each wire customer that polls a new one at once, since it hears of no kill until then. Issue new ones to scripts, and have people sign in again.");
       }
       rebuildUnlessStopped(lost, nodes, progress);
       if (!lost.isEmpty()) {

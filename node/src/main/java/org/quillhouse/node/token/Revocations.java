@@ -10,19 +10,19 @@ public record Revocations(GossipMap orders) {
   public static final int MAX_USERS = 10_000;
 
   private static final String REVOKED = "revoked/";
-  private static final String ALL_STAFF = "revoked-staff";
+  private static final String ALL = "revoked-all";
 
   public static Map<String, GossipMap.Entry> order(String user, long epochSeconds) {
     return Map.of(REVOKED + user, new GossipMap.Entry(epochSeconds, ""));
   }
 
-  /// Voids every token but a customer's, in place of revocations that may have been lost.
-  public static Map<String, GossipMap.Entry> orderForAllStaff(long epochSeconds) {
-    return Map.of(ALL_STAFF, new GossipMap.Entry(epochSeconds, ""));
+  /// Voids every token, in place of revocations that may have been lost.
+  public static Map<String, GossipMap.Entry> orderForAll(long epochSeconds) {
+    return Map.of(ALL, new GossipMap.Entry(epochSeconds, ""));
   }
 
-  public boolean voidsAllStaff(long issuedAtEpochSeconds) {
-    GossipMap.Entry revocation = orders.get(ALL_STAFF);
+  public boolean voidsAll(long issuedAtEpochSeconds) {
+    GossipMap.Entry revocation = orders.get(ALL);
     return revocation != null && issuedAtEpochSeconds <= revocation.epochSeconds();
   }
 

@@ -204,12 +204,10 @@ public final class Tokens implements Authenticator {
     if (revocations != null && revocations.voids(user, issuedAtSeconds)) {
       return new TurnedDown("the token has been revoked");
     }
-    // A customer must go on hearing of kills. Whoever made a token for one request has the secret.
-    if (revocations != null
-        && userRole != UserRole.WIRE
-        && audience.isEmpty()
-        && revocations.voidsAllStaff(issuedAtSeconds)) {
-      return new TurnedDown("the token is from before the desk was rebuilt, so sign in again");
+    // Whoever made a token for one request has the secret.
+    if (revocations != null && audience.isEmpty() && revocations.voidsAll(issuedAtSeconds)) {
+      return new TurnedDown(
+          "the token is from before the desk was rebuilt, so sign in again or ask for a new one");
     }
     return new Pass(
         user,

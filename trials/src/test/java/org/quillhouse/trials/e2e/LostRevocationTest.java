@@ -8,19 +8,20 @@ import org.junit.jupiter.api.Timeout;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 
-/// A rebuild lets no revoked member of staff back in (promise 22).
+/// A rebuild lets nobody back in who was revoked (promise 22).
 @Timeout(300)
 class LostRevocationTest {
   @Test
-  void aRebuildOfEveryShardVoidsAllStaffsTokensButNoCustomers() {
+  void anEditorAndACustomerStayRevokedThoughARebuildLosesBothRevocations() {
     try (var cluster = LocalCluster.brief(3).initOptions("--shards", "16").start()) {
       Node survivor = cluster.node("n3");
       var mallory = new ApiUser(cluster, survivor, cluster.token("mallory", "editor"));
-      var customer = new ApiUser(cluster, survivor, cluster.token("herald", "wire"));
+      var herald = new ApiUser(cluster, survivor, cluster.token("herald", "wire"));
       mallory.json("PUT", "/stories/toll/text", "Forty dead.");
       cluster.kill(survivor);
-      new ApiUser(cluster, cluster.node("n1"), cluster.adminToken())
-          .json("POST", "/revocations", "{'user':'mallory'}");
+      var admin = new ApiUser(cluster, cluster.node("n1"), cluster.adminToken());
+      admin.json("POST", "/revocations", "{'user':'mallory'}");
+      admin.json("POST", "/revocations", "{'user':'herald'}");
       List<Node> lost = cluster.nodes().subList(0, 2);
       cluster.kill(lost);
       lost.forEach(cluster::wipe);
@@ -32,9 +33,11 @@ class LostRevocationTest {
 
       for (Node node : cluster.nodes()) {
         assertThat(new ApiUser(cluster, node, mallory.token()).status("/stories")).isEqualTo(401);
+        assertThat(new ApiUser(cluster, node, herald.token()).status("/wire")).isEqualTo(401);
       }
-      assertThat(customer.status("/wire")).isEqualTo(200);
       assertThat(new ApiUser(cluster, survivor, cluster.token("ana", "editor")).status("/stories"))
+          .isEqualTo(200);
+      assertThat(new ApiUser(cluster, survivor, cluster.token("courier", "wire")).status("/wire"))
           .isEqualTo(200);
     }
   }

@@ -128,7 +128,7 @@ class OpenApiTest {
         200);
     call("get /api/backup/lag", "", 200);
     call("post /api/backup/lag", Map.of("expected", false), 200);
-    call("post /api/cluster/void-staff-tokens", Map.of("allStaff", false), 400);
+    call("post /api/cluster/void-tokens", Map.of("all", false), 400);
     var lists = Map.of("tags", Map.of("verdict", ""), "ignoredUsers", List.of());
     call("post /api/desk/list-proposals", lists, 200);
     call("post /api/desk/list-confirmations", lists, 200);
