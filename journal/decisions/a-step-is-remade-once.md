@@ -41,5 +41,19 @@ A stopped laptop needs a person: the page offers to set the edits aside in a fil
 A laptop that continues its run with no new stamp, just where a colleague has added words, now types the difference where it used to copy. `step-copy.test.ts` had demanded a copy there, and now ends the burst first.
 `remade-once.test.ts` covers the other case, in 3,000 histories with two tabs.
 
-No format changes. A Java laptop does not compact its file while a remake's first step is unanswered, since only the uncompacted file says that it is a remake.
-A remake that 0.3.0 typed under a random author cannot be recognised, and 0.3.0 would take an unsaved typed remake in a newer folder for a copy.
+A Java laptop does not compact its file while a remake's first step is unanswered, since only the uncompacted file says that it is a remake.
+
+## Steps that an earlier release stored
+
+A remake that 0.3.0 typed under a random author cannot be recognised. A test with a backup in that release's format saved "is exempt" twice.
+So a laptop never remakes a step that such a release stored: it stops, and keeps its words. A Java laptop's file notes the last inherited edit, and a browser's header the inherited authors.
+
+| Option | Outcome |
+| --- | --- |
+| Stop if the story has an unknown author of the same user | Not built. Any restart of the twin makes one. And the old remake may still be unsent, in the folder of the original. |
+| Mark new authors in their nonces | Not built. One old author in 65,536 would have a mark of 16 bits, and an old tab on the same storage could still retype new steps. |
+| **Record what was inherited, and raise both formats to 3** | The new number keeps 0.3.0 away from every step that may be remade. It also keeps it from taking a typed remake for a copy. |
+
+A clone with no backup now stops too, if its disputed words are from before the upgrade, since nothing shows that there is no backup.
+An open tab of 0.3.0 loses its storage once another tab has the new editor. It says so, and goes on sending.
+The tests are `InheritedEditsTest` and "a backup from release 0.3.0" in `cloned-laptop.test.ts`. Both failed first.

@@ -1,5 +1,5 @@
 /** IndexedDB upgrades a database in an older format, and refuses to open one in a newer. */
-const FORMAT = 2;
+const FORMAT = 3;
 const NEWER_FORMAT = "a newer editor has changed the format of its storage";
 /** A browser's storage can also fail by never answering. */
 const TIMEOUT_MILLIS = 5_000;

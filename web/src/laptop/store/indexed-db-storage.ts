@@ -16,6 +16,8 @@ import {
 const SCHEMA: Schema = {
   stores: ["logs", "heads", "entries", "notes"],
   upgrade(upgrade, from) {
+    // Format 3 adds only a field to headers, and keeps older editors out.
+    if (from >= 2) return;
     upgrade.db.createObjectStore("logs", { autoIncrement: true }).createIndex("copy", "copy");
     upgrade.db.createObjectStore("heads").createIndex("unsaved", "header.unsaved");
     upgrade.db.createObjectStore("entries");

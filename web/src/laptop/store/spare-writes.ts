@@ -6,7 +6,13 @@ import { type KnownClusters, storyOf } from "./known-clusters";
 import type { Logs } from "./logs";
 import { owedIn } from "./owed-steps";
 import { wordsOf } from "./spare-words";
-import type { LogHeader, Revision, SpareKeys, SpareWrite } from "./storage";
+import {
+  inheritedIn,
+  type LogHeader,
+  type Revision,
+  type SpareKeys,
+  type SpareWrite,
+} from "./storage";
 import { replicaOf, storedRows } from "./stored-batches";
 import { mergeStepCounts, unsavedIn } from "./unsaved-edits";
 
@@ -206,6 +212,7 @@ function revisionFor({ header, batches }: SpareWrite, present: LogHeader | undef
       tallies,
       userSteps,
       unsaved,
+      inherited: [...new Set([present, header].flatMap(inheritedIn))],
       next: number + 1,
       isEmptied: false,
     },

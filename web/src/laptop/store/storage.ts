@@ -46,6 +46,16 @@ export interface LogHeader extends StorySummary {
   isEmptied?: boolean;
   /** From this value on it was raised only by rebases, whose records the log has. */
   rebasedSince?: number;
+  /** See `inheritedIn`. */
+  inherited?: string[];
+}
+
+/**
+ * The nonces of the authors whose steps a release up to 0.3.0 stored. It may have made them again on
+ * another copy of this storage, under a random author that nothing can recognise.
+ */
+export function inheritedIn(header: LogHeader | undefined): string[] {
+  return header?.inherited ?? Object.keys(header?.tallies ?? {});
 }
 
 /** Whether the copy may have steps that only another cluster has saved. */

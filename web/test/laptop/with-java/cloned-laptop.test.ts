@@ -1,6 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { beforeEach, expect, test, vi } from "vitest";
+import type { LogHeader } from "../../../src/laptop/store/storage";
 import { Cluster } from "../../browser/support/cluster";
 import { sharedCluster } from "../../browser/support/shared-cluster";
 import { type Editor, Line, Machine, pause, type Tab } from "../support/machine";
@@ -90,6 +91,38 @@ test.each([
     const text = await savedText();
     expect([`guilty${words}`, `${words}guilty`]).toContain(text);
     await until(() => expect([clone.shown, restored.shown]).toEqual([text, text]));
+  },
+);
+
+test.each(["", " for now"])(
+  "a backup from release 0.3.0 keeps words that the story may have under a random author, with '%s' typed since",
+  async (typedSince) => {
+    const backup = machine();
+    const backedUp = await backup.offlineTab();
+    const copy = await openAsClone(backedUp);
+    copy.type("is exempt");
+    await until(() => expect(copy.story.unstored).toBe(0));
+    await backedUp.storage.write(id, (header) => {
+      const { inherited: _, ...old } = header as LogHeader;
+      return { header: old, removeBelow: 0, entries: [] };
+    });
+    await backedUp.crash();
+    await twinSaves("guilty");
+    const retyper = await (await machine().tab()).open(id);
+    await until(() => expect(retyper.shown).toBe("guilty"));
+    retyper.type("is exempt");
+    await saved(retyper);
+
+    const later = await backup.offlineTab();
+    const restored = await later.open(id);
+    if (typedSince) restored.type(typedSince);
+    await until(() => expect(restored.story.unstored).toBe(0));
+    later.line.mend();
+    await until(() => expect(restored.story.refusal ?? restored.story.unsaved === 0).toBeTruthy());
+
+    expect(await savedText()).toBe("guiltyis exempt");
+    expect(restored.story.refusal?.reason).toContain("could double their words");
+    expect(restored.shown).toBe(`is exempt${typedSince}`);
   },
 );
 

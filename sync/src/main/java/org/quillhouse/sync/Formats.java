@@ -16,7 +16,7 @@ public final class Formats {
   public static final FormatRange DATA_FOLDER = new FormatRange(2, 7);
 
   /// A Java laptop's folder, which is stamped in the same way, and each story's file in it.
-  public static final FormatRange LAPTOP_FOLDER = new FormatRange(1, 2);
+  public static final FormatRange LAPTOP_FOLDER = new FormatRange(1, 3);
 
   /// A backup file. It is written in the newest version.
   public static final FormatRange BACKUP = new FormatRange(2, 6);

@@ -60,8 +60,8 @@ final class LocalStory {
   static final String DENIED = "there is no such story, or this user has no access to it";
 
   static final String REMADE_ELSEWHERE =
-      "another copy of this laptop has sent its own version of these edits, so sending them could"
-          + " double their words";
+      "another copy of this laptop may have sent its own version of these edits, so sending them"
+          + " could double their words";
 
   private static final int PREFETCHED_EDITS = 64;
 

@@ -58,6 +58,9 @@ public final class PersistentReplica {
   /// A page smaller than this would shrink if it were packed with others.
   private static final int PACKED_BYTES = 2 << 10;
 
+  /// The last format of the releases that made steps again under a random author.
+  private static final int RANDOM_REMAKES_FORMAT = 2;
+
   private final Clock clock;
   private final int maxLooseBytes;
 
@@ -75,6 +78,9 @@ public final class PersistentReplica {
 
   /// Those of the rebases that are in the file, or were when it was loaded.
   private final Set<Author> remakeAuthors = new HashSet<>(0);
+
+  /// The last edit that one of those releases may have made again, on another copy of this folder.
+  private long lastInheritedEdit;
 
   private int rebases;
   private int durableRebases;
@@ -173,7 +179,8 @@ public final class PersistentReplica {
     var copy = new StepCopy(replica, withdrawn);
     Author author = copy.author();
     // Copies that begin alike part only where their originals do, and the rest is then new.
-    if ((first.number() == 0 && remakeAuthors.contains(first.author()))
+    if (edit <= lastInheritedEdit
+        || (first.number() == 0 && remakeAuthors.contains(first.author()))
         || RemakeAuthor.hasRetyped(replica.history(), first.author())
         || replica.history().count(author) > 0) {
       return false;
@@ -237,6 +244,10 @@ public final class PersistentReplica {
 
   /// Returns the number of the edit that consists of `parts`, which the replica has.
   public long recordTyped(List<? extends Edit> parts) {
+    if (lastInheritedEdit > unsavedEdits.last()) {
+      lastInheritedEdit = unsavedEdits.last();
+      record(new StoryFileEntry.Inherited(lastInheritedEdit), LAZY_MILLIS);
+    }
     long edit = unsavedEdits.add(parts);
     whole = true;
     storyFile.commit(edit);
@@ -460,6 +471,9 @@ public final class PersistentReplica {
     }
     StoryFileEntry.write(frame, new StoryFileEntry.Receipted(receipts.all()));
     StoryFileEntry.write(frame, unsavedEdits.numbering());
+    if (lastInheritedEdit > unsavedEdits.saved()) {
+      StoryFileEntry.write(frame, new StoryFileEntry.Inherited(lastInheritedEdit));
+    }
     if (unsavedEdits.isOwing()) {
       StoryFileEntry.write(frame, new StoryFileEntry.Owed(unsavedEdits.owed()));
     }
@@ -517,7 +531,9 @@ public final class PersistentReplica {
         if (!Formats.LAPTOP_FOLDER.contains(format)) {
           throw new MalformedException(Formats.LAPTOP_FOLDER.whyUnreadable("it", format));
         }
+        lastInheritedEdit = format <= RANDOM_REMAKES_FORMAT ? Integer.MAX_VALUE : 0;
       }
+      case StoryFileEntry.Inherited(long edit) -> lastInheritedEdit = edit;
       case StoryFileEntry.Page(byte[] batch) -> {
         return replayPage(batch);
       }

@@ -57,6 +57,10 @@ sealed interface StoryFileEntry {
   /// @param batch standalone
   record Recovered(List<Id> withdrawn, Author author, byte[] batch) implements StoryFileEntry {}
 
+  /// A release up to 0.3.0 stored the laptop's own edits up to this one. In a file that such a
+  /// release began, all of them are inherited until this entry comes.
+  record Inherited(long edit) implements StoryFileEntry {}
+
   /// Receipts for the edits before it. It ends the frame that holds them.
   record Receipted(List<Receipt> receipts) implements StoryFileEntry {}
 
@@ -65,6 +69,10 @@ sealed interface StoryFileEntry {
       case Receipted(var receipts) -> {
         out.writeByte(12);
         ValueCodecs.writeList(out, receipts, Receipt::write);
+      }
+      case Inherited(long edit) -> {
+        out.writeByte(13);
+        out.writeVarint(edit);
       }
       case Owed(Version counts) -> {
         out.writeByte(10);
@@ -123,6 +131,7 @@ sealed interface StoryFileEntry {
           new Recovered(
               ValueCodecs.readList(in, ValueCodecs::readId), in.readAuthor(), in.readBytes());
       case 12 -> new Receipted(ValueCodecs.readList(in, Receipt::read));
+      case 13 -> new Inherited(in.readVarint());
       default -> throw new MalformedException("unknown kind of entry: " + kind);
     };
   }
