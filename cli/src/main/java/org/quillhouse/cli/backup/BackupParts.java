@@ -7,10 +7,12 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.net.peer.GossipMap;
 
 /// A file of several backups, each after its length in eight bytes. The first is whole, and each
 /// later one has what changed since the one before.
@@ -25,7 +27,11 @@ record BackupParts(FileChannel file) {
 
   /// A later part, whose checksum was right.
   record Part(
-      List<BackupEntry> stories, List<Succession> archived, BackupMoment moment, long end) {}
+      List<BackupEntry> stories,
+      List<Succession> archived,
+      BackupMoment moment,
+      Map<String, GossipMap.Entry> orders,
+      long end) {}
 
   /// Cuts the file at `at`, and returns its length once the new part is durable.
   long write(long at, Content content) throws IOException, InterruptedException {
@@ -69,10 +75,9 @@ record BackupParts(FileChannel file) {
     var stories = new ArrayList<BackupEntry>();
     var archived = new ArrayList<Succession>();
     try {
-      return BackupReader.read(
-              new FileRange(file, at + Long.BYTES, end), archived::add, stories::add)
-          .moment()
-          .map(moment -> new Part(stories, archived, moment, end));
+      BackupReader.Summary part =
+          BackupReader.read(new FileRange(file, at + Long.BYTES, end), archived::add, stories::add);
+      return part.moment().map(moment -> new Part(stories, archived, moment, part.orders(), end));
     } catch (IOException _) {
       return Optional.empty();
     }

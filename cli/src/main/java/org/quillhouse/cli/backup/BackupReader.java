@@ -9,12 +9,15 @@ import java.nio.ByteBuffer;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Names;
 
@@ -27,7 +30,8 @@ final class BackupReader {
       long stories,
       OptionalLong firstClusterId,
       Optional<BackupOrigin> origin,
-      Optional<BackupMoment> moment) {}
+      Optional<BackupMoment> moment,
+      Map<String, GossipMap.Entry> orders) {}
 
   private static final int MAX_HEADING_BYTES = 32;
 
@@ -36,6 +40,9 @@ final class BackupReader {
 
   /// The first format that says which successors are unfinished.
   private static final int NAMES_UNFINISHED = 5;
+
+  /// The first format with the cluster's other orders.
+  private static final int HAS_ORDERS = 6;
 
   private BackupReader() {}
 
@@ -59,7 +66,8 @@ final class BackupReader {
       if (format > BackupEntry.UNDATED) {
         readArchived(in, format, archived);
       }
-      Summary summary = format >= NAMES_ORIGIN ? readEnd(in, stories) : readOlderEnd(in, stories);
+      Summary summary =
+          format >= NAMES_ORIGIN ? readEnd(in, format, stories) : readOlderEnd(in, stories);
       if (in.read() >= 0) {
         throw new IOException("it goes on after its end");
       }
@@ -76,7 +84,7 @@ final class BackupReader {
     }
   }
 
-  private static Summary readEnd(DataInputStream in, long stories) throws IOException {
+  private static Summary readEnd(DataInputStream in, int format, long stories) throws IOException {
     try {
       var origin = new BackupOrigin(in.readLong(), in.readLong(), Path.of(in.readUTF()));
       var moment =
@@ -84,11 +92,16 @@ final class BackupReader {
               Instant.ofEpochMilli(in.readLong()),
               in.readLong(),
               Instant.ofEpochMilli(in.readLong()));
+      var orders = new HashMap<String, GossipMap.Entry>();
+      for (int left = format >= HAS_ORDERS ? in.readInt() : 0; left > 0; left--) {
+        orders.put(in.readUTF(), new GossipMap.Entry(in.readLong(), in.readUTF()));
+      }
       return new Summary(
           stories,
           OptionalLong.of(origin.firstClusterId()),
           Optional.of(origin),
-          Optional.of(moment));
+          Optional.of(moment),
+          orders);
     } catch (InvalidPathException e) {
       throw new IOException("it is damaged", e);
     }
@@ -103,7 +116,8 @@ final class BackupReader {
         stories,
         id.length == 0 ? OptionalLong.empty() : OptionalLong.of(ByteBuffer.wrap(id).getLong()),
         Optional.empty(),
-        Optional.empty());
+        Optional.empty(),
+        Map.of());
   }
 
   private static void readArchived(DataInputStream in, int format, Consumer<Succession> archived)

@@ -120,6 +120,8 @@ final class BackupRun {
             .mapToInt(List::size)
             .sum();
     var archived = new ArrayList<>(awaitArchived());
+    // Before any story, so that a `confirm` counts only if the file has all that it vouched for.
+    file.addOrders(await(source::orders, "nodes in two racks do not say what admins have ordered"));
     try (var _ =
         new ProgressLines(() ->
             "Copied %s, and %d%% of the shards."

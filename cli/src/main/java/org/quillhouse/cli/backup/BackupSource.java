@@ -2,11 +2,13 @@ package org.quillhouse.cli.backup;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
+import org.quillhouse.node.net.peer.GossipMap;
 
 /// A running cluster, as a [BackupRun] asks it. Any thread may call it.
 interface BackupSource {
@@ -31,6 +33,9 @@ interface BackupSource {
 
   /// Empty unless nodes in two racks answer.
   Optional<List<Succession>> archivedStories();
+
+  /// The [OtherOrders]. Empty unless nodes in two racks answer.
+  Optional<Map<String, GossipMap.Entry>> orders();
 
   /// Every story that was in these shards at this call. Empty unless two homes answer under the
   /// same placement number.

@@ -5,10 +5,13 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Names;
 
@@ -20,7 +23,8 @@ import org.quillhouse.sync.Names;
 /// - a byte 0, and the other archived stories (from format 3), each with the story that its
 ///   successor replaces and whether that is unfinished (from format 5);
 /// - the first cluster's id, which older backups lack;
-/// - the rest of the [BackupOrigin], and the [BackupMoment] (from format 4).
+/// - the rest of the [BackupOrigin], and the [BackupMoment] (from format 4);
+/// - the cluster's other orders (from format 6).
 ///
 /// Any thread may add to it.
 final class BackupWriter implements AutoCloseable {
@@ -46,6 +50,7 @@ final class BackupWriter implements AutoCloseable {
 
   private final ChecksumOnly zip;
   private final DataOutputStream out;
+  private final Map<String, GossipMap.Entry> orders = new TreeMap<>();
   private boolean isEmpty = true;
   private long stories;
 
@@ -69,6 +74,10 @@ final class BackupWriter implements AutoCloseable {
     entry.write(out, Formats.BACKUP.newest());
   }
 
+  synchronized void addOrders(Map<String, GossipMap.Entry> more) {
+    more.forEach((key, entry) -> orders.merge(key, entry, GossipMap::later));
+  }
+
   synchronized boolean isEmpty() {
     return isEmpty;
   }
@@ -88,6 +97,12 @@ final class BackupWriter implements AutoCloseable {
     out.writeLong(moment.began().toEpochMilli());
     out.writeLong(moment.rebuild());
     out.writeLong(moment.partly().toEpochMilli());
+    out.writeInt(orders.size());
+    for (Map.Entry<String, GossipMap.Entry> order : orders.entrySet()) {
+      out.writeUTF(order.getKey());
+      out.writeLong(order.getValue().epochSeconds());
+      out.writeUTF(order.getValue().value());
+    }
     out.flush();
     zip.finish();
   }

@@ -22,6 +22,7 @@ import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Listing;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.backup.FollowRoutes;
+import org.quillhouse.node.net.peer.GossipMap;
 
 /// A cluster that seems to have only what a [FollowedFolder] lacks, so that an ordinary [BackupRun]
 /// copies the difference, in its usual order. It goes on with the first two homes that answer. Any
@@ -71,6 +72,11 @@ final class ChangeSources implements BackupSource {
   @Override
   public Optional<List<Succession>> archivedStories() {
     return admin.archivedStoriesOfFirstRacks();
+  }
+
+  @Override
+  public Optional<Map<String, GossipMap.Entry>> orders() {
+    return admin.otherOrders().map(held.get()::newsIn);
   }
 
   @Override

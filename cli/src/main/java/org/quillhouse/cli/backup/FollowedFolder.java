@@ -175,6 +175,7 @@ final class FollowedFolder implements AutoCloseable {
                 throw new UncheckedIOException(e);
               }
             });
+    writer.addOrders(all.orders());
     writer.finish(List.copyOf(archived), all.origin().orElseThrow(), all.moment().orElseThrow());
   }
 

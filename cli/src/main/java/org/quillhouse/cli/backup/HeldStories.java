@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.replica.HeldEdits;
 import org.quillhouse.text.Checksum;
@@ -37,6 +38,7 @@ final class HeldStories {
   private final Map<String, Map<Author, Steps>> versions = new HashMap<>();
   private final Set<Succession> archived = new HashSet<>();
   private final Set<String> damaged = new TreeSet<>();
+  private final Map<String, GossipMap.Entry> orders = new HashMap<>();
   private BackupMoment moment;
 
   /// Reads the first part.
@@ -55,6 +57,7 @@ final class HeldStories {
               }
             });
     firstFingerprints = fingerprints.build().sorted().toArray();
+    orders.putAll(first.orders());
     moment = first.moment().orElseThrow();
   }
 
@@ -64,6 +67,7 @@ final class HeldStories {
       noteVersion(entry);
     }
     archived.addAll(part.archived());
+    part.orders().forEach((key, entry) -> orders.merge(key, entry, GossipMap::later));
     moment = part.moment();
   }
 
@@ -77,6 +81,17 @@ final class HeldStories {
 
   synchronized boolean has(Succession archiving) {
     return archived.contains(archiving);
+  }
+
+  /// Those of these orders that are later than its own.
+  synchronized Map<String, GossipMap.Entry> newsIn(Map<String, GossipMap.Entry> others) {
+    var news = new HashMap<>(others);
+    news.entrySet()
+        .removeIf(it -> {
+          GossipMap.Entry own = orders.get(it.getKey());
+          return own != null && GossipMap.later(own, it.getValue()).equals(own);
+        });
+    return news;
   }
 
   /// Whether it has the very edits that a disk with this digest has.

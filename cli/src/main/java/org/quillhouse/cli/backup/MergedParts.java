@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.sync.Names;
 
 /// Reads [BackupParts] as one whole backup. It holds the later parts in memory, and streams the
@@ -28,19 +29,22 @@ final class MergedParts {
   private final Map<String, Integer> copiesInFirst = new HashMap<>();
 
   private final List<Succession> laterArchived = new ArrayList<>();
+  private final Map<String, GossipMap.Entry> orders = new HashMap<>();
   private Optional<BackupMoment> laterMoment = Optional.empty();
 
   /// @param bytes how much of the file to use
   MergedParts(FileChannel file, long bytes) throws IOException {
     parts = new BackupParts(file);
     end = parts.readLater(parts.endOfFirst(), bytes, this::add);
-    parts.readFirst(
-        _ -> {},
-        entry -> {
-          if (later.containsKey(entry.story())) {
-            copiesInFirst.merge(entry.story(), 1, Integer::sum);
-          }
-        });
+    BackupReader.Summary first =
+        parts.readFirst(
+            _ -> {},
+            entry -> {
+              if (later.containsKey(entry.story())) {
+                copiesInFirst.merge(entry.story(), 1, Integer::sum);
+              }
+            });
+    addOrders(first.orders());
   }
 
   /// Where the last sound part ends.
@@ -68,7 +72,8 @@ final class MergedParts {
         first.stories() + added.stream().filter(it -> !Names.isInternal(it)).count(),
         first.firstClusterId(),
         first.origin(),
-        laterMoment.or(first::moment));
+        laterMoment.or(first::moment),
+        Map.copyOf(orders));
   }
 
   private void add(BackupParts.Part part) {
@@ -80,7 +85,12 @@ final class MergedParts {
       pieces.add(entry);
     }
     laterArchived.addAll(part.archived());
+    addOrders(part.orders());
     laterMoment = Optional.of(part.moment());
+  }
+
+  private void addOrders(Map<String, GossipMap.Entry> more) {
+    more.forEach((key, entry) -> orders.merge(key, entry, GossipMap::later));
   }
 
   private BackupEntry withLaterEdits(BackupEntry first) {

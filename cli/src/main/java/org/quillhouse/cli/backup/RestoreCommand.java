@@ -50,9 +50,6 @@ public final class RestoreCommand implements Runnable {
   /// A restore draws a new secret, which would shut the operator out of a cluster that has run.
   private static final String USE_A_FRESH_FOLDER = "; restore into a folder fresh from init";
 
-  private static final String ARE_ARCHIVINGS_REPEATED =
-      "The restore did not find the old cluster's folder. Have you repeated every `archive` made since the backup?";
-
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "From init.")
   Path dir;
 
@@ -170,8 +167,13 @@ public final class RestoreCommand implements Runnable {
       orders.putAll(wire.orders());
       found.moment().ifPresent(it -> orders.putAll(WireLoss.backedUpAt(it.began())));
       if (earlier.lacksFolder()) {
-        orders.putAll(WireLoss.leaveToAdmin(ARE_ARCHIVINGS_REPEATED));
+        String since = found.moment().map(it -> it.began().toString()).orElse("its backup");
+        orders.putAll(
+            WireLoss.leaveToAdmin(
+                "A restore did not find the old cluster's folder. Have you repeated every `archive` made since %s?"
+                    .formatted(since)));
       }
+      orders.putAll(WireLoss.unconfirmedIn(found.orders()));
       if (found.moment().filter(BackupMoment::isUneven).isPresent()) {
         orders.putAll(Rebuilds.repairFirst(Instant.now(), nodes.getFirst().name()));
       }

@@ -28,6 +28,7 @@ import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.http.HttpAnswer;
+import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
@@ -114,6 +115,11 @@ final class ShardSources implements BackupSource {
   @Override
   public Optional<List<Succession>> archivedStories() {
     return admin.archivedStories();
+  }
+
+  @Override
+  public Optional<Map<String, GossipMap.Entry>> orders() {
+    return admin.otherOrders();
   }
 
   @Override

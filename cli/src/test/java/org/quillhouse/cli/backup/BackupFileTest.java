@@ -14,6 +14,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.sync.ChangeTime;
 
 final class BackupFileTest {
@@ -36,6 +38,7 @@ final class BackupFileTest {
       file.writer().add(new BackupEntry("story", List.of("batch".getBytes(ISO_8859_1))));
       file.writer()
           .add(new BackupEntry("dated", List.of(), Optional.of(new ChangeTime(5, 6)), 4, true));
+      file.writer().addOrders(Map.of("key", new GossipMap.Entry(2, "value")));
       file.finish(
           List.of(new Succession("new", "next", "first", 8, "last", true)),
           new BackupOrigin(7, 9, FOLDER),
@@ -56,7 +59,8 @@ final class BackupFileTest {
                   + "\0"
                   + "\0\0\0\1\0\3new\0\4next\0\5first\0\0\0\0\0\0\0\10\0\4last\1"
                   + "\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\11\0\4/old"
-                  + "\0\0\0\0\0\0\0\3\0\0\0\0\0\0\0\2\0\0\0\0\0\0\0\3");
+                  + "\0\0\0\0\0\0\0\3\0\0\0\0\0\0\0\2\0\0\0\0\0\0\0\3"
+                  + "\0\0\0\1\0\3key\0\0\0\0\0\0\0\2\0\5value");
     }
   }
 

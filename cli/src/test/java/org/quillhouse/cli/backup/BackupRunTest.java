@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
+import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
@@ -41,6 +43,11 @@ final class BackupRunTest {
     /// The last is repeated.
     final ArrayDeque<Optional<List<Succession>>> archived =
         new ArrayDeque<>(List.of(Optional.of(List.of(TRIAL))));
+
+    @Override
+    public Optional<Map<String, GossipMap.Entry>> orders() {
+      return Optional.of(Map.of());
+    }
 
     @Override
     public void locate() {}

@@ -131,6 +131,13 @@ public final class ClusterInMemory implements BackupSource {
   }
 
   @Override
+  public Optional<Map<String, GossipMap.Entry>> orders() {
+    Map<String, GossipMap.Entry> others = orders.all();
+    others.keySet().removeIf(ArchivedStories::owns);
+    return Optional.of(others);
+  }
+
+  @Override
   public Optional<Contents> contentsOf(List<Integer> group, String prefix) {
     List<Wanted> found =
         ids().stream().filter(it -> it.startsWith(prefix)).map(it -> new Wanted(it, null)).toList();

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.sync.node.replica.HeldEdits;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.text.Checksum;
@@ -99,6 +100,35 @@ final class FollowedFolderTest {
       }
     }
     assertThat(Files.size(file)).isLessThan(2_500);
+  }
+
+  @Test
+  void theLatestOfEachOrderOutlastsRoundsMergesAndRestarts() throws Exception {
+    var first = Map.of("asked", new GossipMap.Entry(0, "why"));
+    for (int round = 0; round < 20; round++) {
+      var news = Map.of("confirmed", new GossipMap.Entry(round, ""));
+      try (var folder = new FollowedFolder(dir, CHECKSUM, 500)) {
+        if (round == 0) {
+          folder.replace(writer -> {
+            writer.addOrders(first);
+            nextWord(writer);
+          });
+        }
+        assertThat(folder.held().orElseThrow().newsIn(first)).isEmpty();
+        assertThat(folder.held().orElseThrow().newsIn(news)).isEqualTo(news);
+        folder.append(writer -> {
+          writer.addOrders(news);
+          nextWord(writer);
+        });
+        folder.finishMerge();
+      }
+      try (var backup = new OpenBackup(dir)) {
+        assertThat(backup.read(_ -> {}, _ -> {}).orders())
+            .hasSize(2)
+            .containsAllEntriesOf(first)
+            .containsAllEntriesOf(news);
+      }
+    }
   }
 
   @Test

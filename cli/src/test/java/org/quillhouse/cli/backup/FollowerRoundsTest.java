@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
+import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
@@ -35,6 +37,11 @@ final class FollowerRoundsTest {
     final CountDownLatch line = new CountDownLatch(1);
     volatile List<Integer> moving = List.of();
     volatile List<Succession> archived = List.of();
+
+    @Override
+    public Optional<Map<String, GossipMap.Entry>> orders() {
+      return Optional.of(Map.of());
+    }
 
     @Override
     public void locate() {}

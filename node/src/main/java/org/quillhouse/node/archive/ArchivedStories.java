@@ -89,6 +89,11 @@ public record ArchivedStories(GossipMap orders) implements AccessPolicy.Archivin
     }
   }
 
+  /// Whether this key of the orders is part of an archiving.
+  public static boolean owns(String key) {
+    return Stream.of(SUCCESSOR, ORIGIN, FROZEN, HANDOVER).anyMatch(key::startsWith);
+  }
+
   /// Empty unless the story is archived. Only a line's latest story is open, so a successor that
   /// another has replaced is archived without an order of its own.
   public Optional<Succession> find(String story) {

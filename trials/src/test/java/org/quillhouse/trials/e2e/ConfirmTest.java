@@ -149,6 +149,32 @@ final class ConfirmTest {
     }
   }
 
+  @Test
+  void aSecondRestoreAsksWhatTheFirstOneLeftUnconfirmed() {
+    Path first = dir.resolve("first.backup");
+    Path second = dir.resolve("second.backup");
+    try (var old = small().start()) {
+      ApiUser.command(old, "backup", first.toString());
+    }
+    try (var between = small().init();
+        var last = small().init()) {
+      between.restore(first).orThrow();
+      between.nodes().forEach(between::start);
+      between.awaitReady();
+      String questions = Launcher.run("confirm", "--dir", between.dir().toString()).stderr();
+      assertThat(questions).contains("Have you repeated every `archive`", "sent after 2");
+      ApiUser.command(between, "backup", second.toString());
+      between.kill(between.nodes());
+
+      last.restore(second).orThrow();
+      last.nodes().forEach(last::start);
+      last.awaitReady();
+
+      assertThat(Launcher.run("confirm", "--dir", last.dir().toString()).stderr())
+          .isEqualTo(questions.replace(between.dir().toString(), last.dir().toString()));
+    }
+  }
+
   private static void assertThatItWaits(LocalCluster cluster, boolean waits) {
     String status = Launcher.run("status", "--dir", cluster.dir().toString()).stdout();
     assertThat(status.contains("quillhouse confirm")).as(status).isEqualTo(waits);

@@ -127,6 +127,7 @@ class OpenApiTest {
         Map.of("after", Map.of("run", 0, "writes", 0), "shards", List.of(0), "lagMillis", 0),
         200);
     call("get /api/backup/lag", "", 200);
+    call("get /api/backup/orders", "", 200);
     call("post /api/backup/lag", Map.of("expected", false), 200);
     call("post /api/cluster/void-tokens", Map.of("all", false), 400);
     var lists = Map.of("tags", Map.of("verdict", ""), "ignoredUsers", List.of());

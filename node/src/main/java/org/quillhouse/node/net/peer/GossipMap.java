@@ -154,6 +154,13 @@ public final class GossipMap {
     return found;
   }
 
+  /// All that admins have ordered, without the entries by which nodes ask each other to confirm.
+  public SortedMap<String, Entry> all() {
+    SortedMap<String, Entry> all = under("");
+    all.keySet().removeIf(it -> it.startsWith(REQUEST));
+    return all;
+  }
+
   /// About the memory that it takes, with its message and what is derived from it. O(entries).
   public long heapBytes() {
     return entries.entrySet().stream()

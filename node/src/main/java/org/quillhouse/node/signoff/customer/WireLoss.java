@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.Rebuilds;
@@ -45,6 +46,21 @@ public record WireLoss(Rebuilds rebuilds) {
   /// The order that leaves a question to whoever confirms the restore.
   public static Map<String, GossipMap.Entry> leaveToAdmin(String question) {
     return Map.of(UNASKED, new GossipMap.Entry(Rebuilds.NONE, question));
+  }
+
+  /// What an admin was still to be told in the cluster that made a backup, as orders for one that
+  /// is restored from it. They replace that restore's own, since the earlier loss reaches further
+  /// back.
+  public static Map<String, GossipMap.Entry> unconfirmedIn(Map<String, GossipMap.Entry> backedUp) {
+    long confirmed = numberOf(backedUp.get(CONFIRMED));
+    var orders = new HashMap<String, GossipMap.Entry>();
+    backedUp.forEach((key, entry) -> {
+      if (entry.epochSeconds() > confirmed
+          && (key.equals(BACKED_UP) || key.equals(UNASKED) || key.startsWith(DROPPED_KEY))) {
+        orders.put(key, new GossipMap.Entry(Rebuilds.NONE, entry.value()));
+      }
+    });
+    return orders;
   }
 
   /// The orders that name the requests which a restore has dropped.
@@ -107,7 +123,10 @@ public record WireLoss(Rebuilds rebuilds) {
 
   /// The number of the last loss that an admin has confirmed, or less than any.
   long lastConfirmed() {
-    GossipMap.Entry confirmed = orders().get(CONFIRMED);
+    return numberOf(orders().get(CONFIRMED));
+  }
+
+  private static long numberOf(GossipMap.@Nullable Entry confirmed) {
     return confirmed == null ? Rebuilds.NONE - 1 : confirmed.epochSeconds();
   }
 
