@@ -80,8 +80,8 @@ final class Addressees {
   }
 
   /// @param stateChanges those of the field `state`, with the latest last
-  Set<String> users(List<Edit.Field> stateChanges) {
-    var users = new LinkedHashSet<String>();
+  Set<Addressee> all(List<Edit.Field> stateChanges) {
+    var users = new LinkedHashSet<Addressee>();
     stateChanges.reversed().stream()
         .takeWhile(it -> StoryState.userTakenBackBy(it).isPresent())
         .flatMap(change ->
@@ -89,6 +89,7 @@ final class Addressees {
                 .filter(it -> !it.equals(change.author().user()))
                 .stream())
         .limit(MAX_USERS)
+        .map(Addressee::exactly)
         .forEach(users::add);
     for (Conversation thread : threads.values()) {
       if (thread.isOpen() && users.size() < MAX_USERS) {
@@ -99,7 +100,8 @@ final class Addressees {
                 .writer;
         thread.comments.values().stream()
             .flatMap(it -> Stream.concat(Stream.of(List.of(it.writer)), it.mentioned.stream()))
-            .flatMap(names -> unanswered(names, last).stream())
+            .flatMap(names ->
+                unanswered(names, last).stream().map(it -> new Addressee(it, names.getLast())))
             .limit(MAX_USERS)
             .forEach(users::add);
       }

@@ -39,7 +39,7 @@ record IndexInput(
     boolean exists,
     StoryAccess access,
     long readySinceMillis,
-    Set<String> addressees) {
+    Set<Addressee> addressees) {
 
   /// The largest history that the indexer builds for itself. With the usual heap, that is about 20
   /// million characters, or most of a million separately typed pieces.

@@ -17,6 +17,9 @@ public final class Labels {
   /// Stands for the readers of more stories than were looked at.
   static final String ANY_READER = "reader";
 
+  /// Follows an [#awaiting] label if a longer name may be meant, and is followed by the longest.
+  static final String OR_LONGER = "\n";
+
   private Labels() {}
 
   public static String desk(String name) {
@@ -47,6 +50,12 @@ public final class Labels {
   /// Of a story that is assigned to the user, or has [Addressees] among whom they are.
   public static String awaiting(String user) {
     return "for " + DeskFields.folded(user);
+  }
+
+  static String awaiting(Addressee addressee) {
+    return addressee.longest().equals(addressee.name())
+        ? awaiting(addressee.name())
+        : awaiting(addressee.name()) + OR_LONGER + DeskFields.folded(addressee.longest());
   }
 
   /// A restricted story that the user may read has at least one of these. An admin's lists, too,

@@ -168,7 +168,7 @@ public final class Lookup implements AutoCloseable {
       own.refresh();
     }
     try (StoryIndex.Snapshot ofNode = index.snapshot();
-        StoryIndex.Snapshot ofOwn = own == null ? null : own.snapshot()) {
+        StoryIndex.Snapshot ofOwn = own == null ? null : own.snapshotBeside(ofNode)) {
       var sources = new Sources(new HashMap<>(), fresh, ofNode, ofOwn);
       StoryIndex.Found sure = latestIn(covered, stored, sources);
       List<StorySummary> summaries =

@@ -30,6 +30,7 @@ import org.apache.lucene.document.TextField;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LeafReader;
@@ -103,10 +104,10 @@ public final class StoryIndex implements Closeable {
   private static final String SHARD = "shard";
   private static final String DIGEST = "digest";
   private static final String CHANGED = "changed";
-  private static final String WRITER = "writer";
+  static final String WRITER = "writer";
   private static final String STATE = "state";
   private static final String URGENCY = "urgency";
-  private static final String LABEL = "label";
+  static final String LABEL = "label";
   private static final String DESK = "desk";
   private static final String ID_DIGEST = "id-digest";
   private static final String ROUTING = "routing";
@@ -120,7 +121,7 @@ public final class StoryIndex implements Closeable {
       List.of("slug", "headline", "byline", "dateline", "note");
 
   private static final Map<String, String> FORMAT =
-      Map.of("words", SearchTerms.VERSION, "kinds", "8");
+      Map.of("words", SearchTerms.VERSION, "kinds", "9");
 
   private static final double BUFFER_MEGABYTES = 8;
 
@@ -157,7 +158,10 @@ public final class StoryIndex implements Closeable {
   private record Group(int shard, String desk) {}
 
   /// The index as of one [#refresh], so that an answer's rows, counts and readers agree.
-  record Snapshot(StoryIndex index, IndexSearcher searcher) implements Closeable {
+  ///
+  /// @param readers its own, and that of any index which it adds to
+  record Snapshot(StoryIndex index, IndexSearcher searcher, List<IndexReader> readers)
+      implements Closeable {
     @Override
     public void close() throws IOException {
       index.searchers.release(searcher);
@@ -394,7 +398,15 @@ public final class StoryIndex implements Closeable {
   }
 
   Snapshot snapshot() throws IOException {
-    return new Snapshot(this, searchers.acquire());
+    IndexSearcher searcher = searchers.acquire();
+    return new Snapshot(this, searcher, List.of(searcher.getIndexReader()));
+  }
+
+  /// For a small index of the stories that `main` lacks. It must be closed first.
+  Snapshot snapshotBeside(Snapshot main) throws IOException {
+    IndexSearcher searcher = searchers.acquire();
+    return new Snapshot(
+        this, searcher, List.of(searcher.getIndexReader(), main.searcher().getIndexReader()));
   }
 
   /// Looks in all shards but `unwanted`, of which there are mostly none.
@@ -617,7 +629,13 @@ public final class StoryIndex implements Closeable {
     if (question.urgency() > 0) {
       query.add(anyOf(URGENCY, question.urgencies()), Occur.FILTER);
     }
-    question.labels().forEach(labels -> query.add(anyOf(LABEL, labels), Occur.FILTER));
+    for (List<String> labels : question.labels()) {
+      var wanted = new ArrayList<String>();
+      for (String label : labels) {
+        wanted.addAll(MentionedUser.labelsFor(label, snapshot.readers()));
+      }
+      query.add(anyOf(LABEL, wanted), Occur.FILTER);
+    }
     SearchQuery.Span changed = question.changed();
     if (!changed.equals(SearchQuery.Span.ALWAYS)) {
       query.add(LongField.newRangeQuery(CHANGED, changed.from(), changed.to() - 1), Occur.FILTER);

@@ -128,7 +128,7 @@ final class StoryScan {
         // A loss changes no document. Whether it has closed the story is asked of the disk.
         StoryAccess.of(id, accessRecords, LossStamp.NONE),
         states.state() == StoryState.READY ? handedInAtMillis(typedAtMillis) : 0,
-        addressees.users(
+        addressees.all(
             story.fieldChanges().stream()
                 .filter(it -> it.name().equals(StoryState.FIELD))
                 .toList()));

@@ -2,9 +2,11 @@ package org.quillhouse.node.search.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.StoryState;
@@ -19,13 +21,13 @@ final class AddresseesTest {
   @Test
   void aThreadIsForThoseMentionedOrAnsweredUntilItIsResolved() {
     String thread = comment("ana", "'comment':'start','text':'Ask @ben, not x@cy.example.'");
-    assertThat(addressees.users(List.of()))
+    assertThat(names(List.of()))
         .as("each name that a user could have, and none from the address")
         .containsExactly(
             "ben", "ben,", "ben, not", "ben, not x@cy.example", "ben, not x@cy.example.");
 
     comment("ben", "'comment':'reply','text':'Done','thread':'" + thread + "'");
-    assertThat(addressees.users(List.of()))
+    assertThat(names(List.of()))
         .as("only a user with a longer name could still be meant")
         .containsExactlyInAnyOrder(
             "ana", "ben,", "ben, not", "ben, not x@cy.example", "ben, not x@cy.example.");
@@ -33,7 +35,7 @@ final class AddresseesTest {
     comment("ana", "'comment':'resolve','seen':1,'thread':'" + thread + "'");
     comment("mallory", "'comment':null,'thread':null,'text':null");
     comment("mallory", "'comment':");
-    assertThat(addressees.users(List.of())).isEmpty();
+    assertThat(names(List.of())).isEmpty();
   }
 
   @Test
@@ -42,7 +44,7 @@ final class AddresseesTest {
         "ana",
         "'comment':'start','text':'@Rui Costa or (@sean.o’brien@example.org)? 请@李明看看。@ben.cole, @émile-zola.'");
 
-    assertThat(addressees.users(List.of()))
+    assertThat(names(List.of()))
         .contains("Rui Costa", "sean.o’brien@example.org", "李明", "ben.cole", "émile-zola")
         .doesNotContain("ben", "émile", "example.org");
   }
@@ -52,14 +54,14 @@ final class AddresseesTest {
     String thread = comment("ana", "'comment':'start','text':'@Rui'");
     comment("rui", "'comment':'reply','text':'Done','thread':'" + thread + "'");
 
-    assertThat(addressees.users(List.of())).containsExactly("ana");
+    assertThat(names(List.of())).containsExactly("ana");
   }
 
   @Test
   void ruiCanMentionRuiCosta() {
     comment("rui", "'comment':'start','text':'@Rui Costa'");
 
-    assertThat(addressees.users(List.of())).containsExactly("Rui Costa");
+    assertThat(names(List.of())).containsExactly("Rui Costa");
   }
 
   @Test
@@ -67,13 +69,13 @@ final class AddresseesTest {
     String thread = comment("ana", "'comment':'start','text':'@Rui Costa'");
 
     comment("rui", "'comment':'reply','seen':0,'text':'Not me','thread':'" + thread + "'");
-    assertThat(addressees.users(List.of())).containsExactlyInAnyOrder("ana", "Rui Costa");
+    assertThat(names(List.of())).containsExactlyInAnyOrder("ana", "Rui Costa");
 
     comment("Rui Costa", "'comment':'reply','seen':1,'text':'Done','thread':'" + thread + "'");
     comment("ana", "'comment':'resolve','seen':2,'thread':'" + thread + "'");
     String other = comment("ana", "'comment':'start','text':'@Rui Costa'");
     comment("Rui Costa", "'comment':'reply','seen':0,'text':'Done','thread':'" + other + "'");
-    assertThat(addressees.users(List.of())).containsExactly("ana");
+    assertThat(names(List.of())).containsExactly("ana");
   }
 
   @Test
@@ -89,10 +91,10 @@ final class AddresseesTest {
 
     comment("ben", "'comment':'reply','seen':0,'text':'Why?'," + inThread);
     comment("ben", "'comment':'resolve','seen':1,'wording':'" + thread + "'," + inThread);
-    assertThat(addressees.users(List.of())).containsExactly("ana");
+    assertThat(names(List.of())).containsExactly("ana");
 
     comment("ben", "'comment':'accept','seen':0,'wording':'" + latest + "'," + inThread);
-    assertThat(addressees.users(List.of())).isEmpty();
+    assertThat(names(List.of())).isEmpty();
   }
 
   @Test
@@ -100,7 +102,7 @@ final class AddresseesTest {
     String thread = comment("ana", "'comment':'start','text':'13','from':0,'to':2");
     comment("ben", "'comment':'accept','seen':0,'thread':'" + thread + "'");
 
-    assertThat(addressees.users(List.of())).isEmpty();
+    assertThat(names(List.of())).isEmpty();
   }
 
   @Test
@@ -113,7 +115,7 @@ final class AddresseesTest {
     comment("ben", "'comment':'start','text':'@rui'");
     comment("ben", "'comment':'reply','seen':0,'text':'Why?','thread':'" + withdrawn + "'");
 
-    assertThat(addressees.users(List.of())).containsExactlyInAnyOrder("rui", "ana");
+    assertThat(names(List.of())).containsExactlyInAnyOrder("rui", "ana");
   }
 
   @Test
@@ -121,7 +123,7 @@ final class AddresseesTest {
     String takeBack = StoryState.takeBack(new Id(new Author("ana", 1), 0));
     Function<String, Set<String>> by =
         user ->
-            addressees.users(
+            names(
                 List.of(new Edit.Field(new Author(user, 2), 0, null, StoryState.FIELD, takeBack)));
 
     assertThat(by.apply("eve")).containsExactly("ana");
@@ -138,8 +140,8 @@ final class AddresseesTest {
             .map(it -> new Edit.Field(new Author("eve", 2), ++steps, null, StoryState.FIELD, it))
             .toList();
 
-    assertThat(addressees.users(changes.subList(0, 2))).containsExactlyInAnyOrder("ana", "ben");
-    assertThat(addressees.users(changes)).isEmpty();
+    assertThat(names(changes.subList(0, 2))).containsExactlyInAnyOrder("ana", "ben");
+    assertThat(names(changes)).isEmpty();
   }
 
   @Test
@@ -149,7 +151,7 @@ final class AddresseesTest {
     steps = 0;
     comment("rui", "'comment':'reply','seen':0,'text':'Done','thread':'" + thread + "'");
 
-    assertThat(addressees.users(List.of())).containsExactly("ana");
+    assertThat(names(List.of())).containsExactly("ana");
   }
 
   private String comment(String user, String members) {
@@ -157,5 +159,11 @@ final class AddresseesTest {
     var edit = new Edit.Annotation(new Author(user, 1), steps, null, false, body);
     addressees.add(edit);
     return StoryState.idOf(edit);
+  }
+
+  private Set<String> names(List<Edit.Field> stateChanges) {
+    return addressees.all(stateChanges).stream()
+        .map(Addressee::name)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 }

@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
 
 final class StoryIndexTest {
   private static final int MAX_WORDS = 6;
@@ -185,6 +187,48 @@ final class StoryIndexTest {
     assertThatThrownBy(() -> open().close()).hasMessageContaining("another release");
   }
 
+  @Test
+  void aMentionOfRuiCostaIsNotForRuiOnceRuiCostaHasWrittenAnywhere() throws IOException {
+    try (var index = open()) {
+      putComment(index, "long", "ana", "@Rui Costa, please check");
+      putComment(index, "short", "ana", "@Rui costs are wrong");
+      putComment(index, "both", "ana", "@Rui Costa and @rui");
+      assertThat(awaiting(index, "rui")).containsExactly("both", "long", "short");
+
+      putComment(index, "other", "Rui Costa", "Done");
+
+      assertThat(awaiting(index, "rui")).containsExactly("both", "short");
+      assertThat(awaiting(index, "Rui Costa")).containsExactly("both", "long");
+    }
+  }
+
+  private static List<String> awaiting(StoryIndex index, String user) throws IOException {
+    var query =
+        new SearchQuery(
+            "",
+            "",
+            null,
+            0,
+            10,
+            List.of(List.of(Labels.awaiting(user))),
+            SearchQuery.Span.ALWAYS,
+            ListOrder.LATEST,
+            null,
+            false,
+            null);
+    return index.find(query, List.of(), _ -> true).summaries().stream()
+        .map(StorySummary::id)
+        .toList();
+  }
+
+  private static void putComment(StoryIndex index, String id, String writer, String words)
+      throws IOException {
+    var addressees = new Addressees();
+    String body = "{\"comment\":\"start\",\"text\":\"" + words + "\"}";
+    addressees.add(new Edit.Annotation(new Author(writer, 1), 0, null, false, body));
+    put(index, id, Map.of(), "", Set.of(writer), addressees.all(List.of()));
+  }
+
   static List<String> find(StoryIndex index, String words) throws IOException {
     var found = index.find(new SearchQuery(words, "", null, 0, 10), List.of(), _ -> true);
     return found.summaries().stream().map(StorySummary::id).toList();
@@ -196,21 +240,32 @@ final class StoryIndexTest {
 
   private static void put(StoryIndex index, String id, String headline, String text)
       throws IOException {
+    put(index, id, Map.of("headline", headline), text, Set.of(), Set.of());
+  }
+
+  private static void put(
+      StoryIndex index,
+      String id,
+      Map<String, String> fields,
+      String text,
+      Set<String> writers,
+      Set<Addressee> addressees)
+      throws IOException {
     var story =
         new IndexInput(
             id,
-            Map.of("headline", headline),
+            fields,
             StoryState.DRAFT,
             text,
             "",
-            Set.of(),
+            writers,
             0,
             0,
             false,
             true,
             StoryAccess.OPEN,
             0,
-            Set.of());
+            addressees);
     index.put(story, story.summary(0), 1);
     index.refresh();
   }
