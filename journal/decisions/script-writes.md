@@ -72,7 +72,9 @@ It took 34 s in its first run, so there the staging held.
 
 A misspelled guard, such as `only_own`, was passed over. Each route could have listed its parameters, but `openapi.yaml` already does, so a node refuses any other.
 
-## Why the thirty seconds stay open
+## Why the thirty seconds stayed open
+
+They have since been closed for a PUT: [a key cancels a PUT that it overtakes](a-key-cancels-a-put.md).
 
 We looked again for a simple rule by which an unanswered write lands only on the very text that it named, and found none. `LateWriteTest` shows the case.
 

@@ -1,4 +1,4 @@
-# A script's unanswered write can land beside later keys (open)
+# A script's unanswered write could land beside later keys
 
 **Found by** a review of the design. An audit showed that the 30 s were no bound while no two homes are up.
 
@@ -6,8 +6,7 @@
 
 **Cause.** A home votes for every valid edit, in any order.
 
-**Fix.** None. We built [two prototypes](../../decisions/script-writes.md#built-and-left-out). One left a write unsaved with a home down, and the other refused a healthy write.
-[No rule can close it wholly](../../decisions/script-writes.md#a-third-try-and-a-proof) while writes merge with live typing.
-An independent tester [found](../../runs/limits-checked.md#a-third-reading) that this makes it a limit for a PATCH, which must merge. It stays open for a PUT, which may be refused.
+**Fix.** [A home cancels an undecided PUT when it has a key that the PUT lacks](../../decisions/a-key-cancels-a-put.md). [Two earlier prototypes](../../decisions/script-writes.md#built-and-left-out) had been left out.
+For a PATCH, which must merge with typing, this [remains a limit](../../runs/limits-checked.md#a-third-reading).
 
-**Tests.** `LateWriteTest` has the expected failure, and the cases that a cure must keep.
+**Tests.** `LateWriteTest.anUnansweredPutDoesNotLand…` and `aKeyThatIsSavedWhileAPutIsPlanned…`. All six of their cases fail without the rule.

@@ -16,6 +16,9 @@ public final class PutField {
   /// The step that either begins a write's transaction or cancels the write.
   public static final int DECIDING_STEP = 1;
 
+  /// How the opening of a PUT begins. That of any other write is empty.
+  public static final String PRECONDITION = "replaces ";
+
   /// Release 0.3.0 stored this as the request of a write that it refused.
   private static final String WOKEN = "woken";
 
@@ -23,6 +26,10 @@ public final class PutField {
   private static final String RECORD = "wrote ";
 
   private PutField() {}
+
+  public static boolean isStep(Edit edit) {
+    return edit instanceof Edit.Field field && field.name().equals(NAME);
+  }
 
   /// It is the same wherever it is made, so two nodes may cancel one write.
   public static Edit cancellationOf(Author write) {
@@ -33,11 +40,21 @@ public final class PutField {
     return edit instanceof Edit.Field && edit.equals(cancellationOf(edit.author()));
   }
 
+  /// Whether that step is the one that begins or cancels a write. Two contents for it are a race
+  /// between nodes, and no sign of a cloned laptop.
+  public static boolean decidesWrite(Author author, int step, History story) {
+    return step == DECIDING_STEP
+        && story.count(author) > 0
+        && isStep(story.firstEditOf(author, 0, DECIDING_STEP));
+  }
+
   /// Whether a write that was refused can have left this stamped step: an opening or a waking.
   public static boolean mayBeOfRefusedWrite(Edit edit) {
     return edit instanceof Edit.Field step
         && step.name().equals(NAME)
-        && (step.value().isEmpty() || step.value().endsWith(" " + WOKEN + " "));
+        && (step.value().isEmpty()
+            || step.value().startsWith(PRECONDITION)
+            || step.value().endsWith(" " + WOKEN + " "));
   }
 
   /// The openings of the writes that have neither landed nor been cancelled.
@@ -45,7 +62,7 @@ public final class PutField {
     return story.version().stream()
         .filter(count -> count.getValue() == DECIDING_STEP)
         .map(count -> story.firstEditOf(count.getKey(), 0, DECIDING_STEP))
-        .filter(step -> step instanceof Edit.Field field && field.name().equals(NAME))
+        .filter(PutField::isStep)
         .toList();
   }
 

@@ -10,6 +10,7 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.node.feature.WriteQuota;
@@ -66,6 +67,11 @@ final class NodeWriteTarget implements WriteTarget {
     History saved = readSaved();
     checkIsAllowed();
     return saved;
+  }
+
+  @Override
+  public LossStamp lastLoss() {
+    return node.reads().lastLossOf(story);
   }
 
   /// Offering an edit twice does no harm.

@@ -49,6 +49,11 @@ final class Replacement implements ScriptWrite {
   }
 
   @Override
+  public Optional<Section> replaces() {
+    return Optional.of(section);
+  }
+
+  @Override
   public Verdict judge(History history, WriteLog log) {
     FrozenStory story = planner.view(history, history.version());
     planner.memory().reserveForComparing(story.utf16Length(section), 0);

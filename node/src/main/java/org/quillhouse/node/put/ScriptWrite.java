@@ -1,10 +1,12 @@
 package org.quillhouse.node.put;
 
 import java.util.List;
+import java.util.Optional;
 import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 
 /// One try of a script's request to change a text, or the fields.
@@ -25,6 +27,11 @@ sealed interface ScriptWrite permits Replacement, Patch, Acceptance, FieldWrite 
 
   /// It is new, and makes no other write.
   Author author();
+
+  /// The text in which any key cancels this write, if there is one.
+  default Optional<Section> replaces() {
+    return Optional.empty();
+  }
 
   /// A plan that is costly is made once, and later calls only judge again.
   ///

@@ -7,10 +7,12 @@ import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.put.ScriptWrite.Verdict;
 import org.quillhouse.sync.PutField;
+import org.quillhouse.sync.node.env.PutPrecondition;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.SectionSteps;
 
 /// Lands one script's write, by one rule: **a write is judged and sent in a turn of its own, which
 /// begins only once the write before it has landed or been cancelled.** So of two writes against
@@ -18,9 +20,10 @@ import org.quillhouse.text.history.History;
 ///
 /// The turns are agreed in a ledger. A write that is slow over its turn is cancelled by the next,
 /// as [PutField] explains, or else by [AbandonedWrites]. Clocks decide only when that happens, and
-/// never an answer. Typing takes no turns, and merges with a write as it does with a laptop's edit.
+/// never an answer. Typing takes no turns. It merges with a PATCH, and cancels a PUT that it
+/// overtakes.
 final class TurnTaker {
-  /// Cancelling a write that is on its way is safe, but raises the alarm for a disputed edit.
+  /// Cancelling a write that is on its way is safe, but costs a dispute between the homes.
   private static final int LEAST_TURN_MILLIS = 3_000;
 
   private static final int LONGEST_TURN_MILLIS = 25_000;
@@ -93,7 +96,7 @@ final class TurnTaker {
           : Optional.empty();
     }
     if (found.story().count(write.author()) == 0) {
-      open(write.author());
+      open(write, found.story());
     }
     long millis = millisFor(planOf(verdict, write, log)) * (followsSlowWrite(found) ? BACK_OFF : 1);
     var turn = new Turn.Taken(cluster, clock.millis() + millis, write.author());
@@ -112,9 +115,16 @@ final class TurnTaker {
   }
 
   /// This step counts against its user's share of the story (R17), which so bounds the ledger too.
-  private void open(Author author) throws InterruptedException {
+  private void open(ScriptWrite write, History story) throws InterruptedException {
     var stamp = new CausalStamp(clock.instant().getEpochSecond(), List.of());
-    target.offer(List.of(new Edit.Field(author, 0, stamp, PutField.NAME, "")));
+    String precondition =
+        write
+            .replaces()
+            .map(it ->
+                new PutPrecondition(it, new SectionSteps(story).in(it), target.lastLoss())
+                    .spelled())
+            .orElse("");
+    target.offer(List.of(new Edit.Field(write.author(), 0, stamp, PutField.NAME, precondition)));
   }
 
   /// @param log as it stays for the whole turn
@@ -139,7 +149,12 @@ final class TurnTaker {
       }
     }
     if (!hasLanded(author, story)) {
-      throw HttpProblem.notNow("It took too long, and another write went first. Send it again.");
+      // If a key overtook it, this refuses it.
+      Settled now = awaitSettled(author.user());
+      if (write.judge(now.story(), now.log()) instanceof Verdict.Done(WriteCount count)) {
+        return new Done(false, now.story(), count);
+      }
+      throw HttpProblem.notNow("A key or another write went first. Send it again.");
     }
     return new Done(changes, story, log.count().afterRecord());
   }

@@ -3,6 +3,7 @@ package org.quillhouse.node.put;
 import java.util.List;
 import java.util.Optional;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
@@ -12,6 +13,8 @@ import org.quillhouse.text.history.History;
 interface WriteTarget extends TurnLedgers {
   /// All that was saved anywhere before this call (R10). It does not change afterwards.
   History read() throws InterruptedException;
+
+  LossStamp lastLoss();
 
   /// Offers one author's next `transaction` until some content is saved under its first id, or none
   /// ever can be. Returns the story as it then is.

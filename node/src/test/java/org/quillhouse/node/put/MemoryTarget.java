@@ -16,6 +16,7 @@ import org.quillhouse.node.http.EmbargoClock;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.RacingRequests.Calls;
 import org.quillhouse.sync.PutField;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -32,6 +33,7 @@ final class MemoryTarget {
   int turnsALedger = WriteLog.TURNS_A_LEDGER;
   long nowMillis;
   Runnable duringPause = () -> {};
+  Runnable beforePlan = () -> {};
   private int writes;
 
   History read() {
@@ -159,7 +161,15 @@ final class MemoryTarget {
     }
 
     @Override
+    public LossStamp lastLoss() {
+      return LossStamp.NONE;
+    }
+
+    @Override
     public History offer(List<Edit> transaction) {
+      if (transaction.size() > 1) {
+        beforePlan.run();
+      }
       return calls.make(() -> MemoryTarget.this.offer(transaction));
     }
 

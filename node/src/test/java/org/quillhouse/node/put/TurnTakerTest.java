@@ -10,8 +10,12 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.RacingRequests.Calls;
+import org.quillhouse.sync.PutField;
+import org.quillhouse.sync.node.env.LossStamp;
+import org.quillhouse.sync.node.env.PutPrecondition;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
 
 /// Runs the shipped code for several requests at once, one call at a time in a random order. Any
 /// call may fail, and what it wrote may then be saved at any later time.
@@ -56,6 +60,23 @@ class TurnTakerTest {
 
     desk.offer(lost);
     assertThat(desk.story.text()).isEqualTo("Not Dead: 14");
+  }
+
+  @Test
+  void aPutThatTheHomesCancelForAKeyGets412() {
+    desk.statusOf(desk.put("robot", "Dead: 12"));
+    Replacement put = desk.put("robot", "Dead: 13", desk.tag());
+    desk.beforePlan =
+        () -> {
+          desk.story.insert(new Author("ana", 1), 0, "Not ", 0);
+          desk.offer(List.of(PutField.cancellationOf(put.author())));
+        };
+
+    assertThat(desk.statusOf(put)).isEqualTo(412);
+
+    assertThat(desk.story.text()).isEqualTo("Not Dead: 12");
+    assertThat(PutPrecondition.in(desk.read().firstEditOf(put.author(), 0, 1)))
+        .contains(new PutPrecondition(Section.BODY, 8, LossStamp.NONE));
   }
 
   @Test

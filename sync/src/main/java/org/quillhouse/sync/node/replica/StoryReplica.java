@@ -119,7 +119,7 @@ public final class StoryReplica implements KnownSteps {
     return Objects.requireNonNull(find(author));
   }
 
-  Collection<AuthorProgress> allProgress() {
+  public Collection<AuthorProgress> allProgress() {
     return progressByAuthor.values();
   }
 

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.node.copying.CopyRules;
 import org.quillhouse.sync.node.copying.StorySync;
 import org.quillhouse.sync.node.following.FollowedStory;
@@ -37,6 +38,7 @@ final class EditAdmission {
 
   private final AdmissionLimits limits;
   private final Equivocations equivocations;
+  private final OvertakenWrites overtakenWrites;
   private final PledgeRound pledgeRound;
   private final PassiveHome passiveHome;
   private final EditForwarder forwarder;
@@ -54,6 +56,7 @@ final class EditAdmission {
   EditAdmission(
       AdmissionLimits limits,
       Equivocations equivocations,
+      OvertakenWrites overtakenWrites,
       PledgeRound pledgeRound,
       PassiveHome passiveHome,
       EditForwarder forwarder,
@@ -64,6 +67,7 @@ final class EditAdmission {
       FollowedStory followed) {
     this.limits = limits;
     this.equivocations = equivocations;
+    this.overtakenWrites = overtakenWrites;
     this.pledgeRound = pledgeRound;
     this.passiveHome = passiveHome;
     this.forwarder = forwarder;
@@ -117,6 +121,7 @@ final class EditAdmission {
     return followsSameSteps
         && !(sender instanceof NodeSender node && node.isAfterFork(page.edits().getLast()))
         && !copyRules.refuses(page.author())
+        && !PutField.isStep(first)
         && uploads.continuedBy(sender, first) == null
         && limits.hasRoomFor(sender, page.parts())
         && replica.isReadyFor(page);
@@ -312,6 +317,7 @@ final class EditAdmission {
       laptop.refuse(Limit.KEPT_BYTES);
       return OfferOutcome.NOT_NOW;
     }
+    overtakenWrites.onOffered(sender, parts.getFirst());
     if (equivocations.objectTo(sender, whole)) {
       return OfferOutcome.REFUSED;
     }

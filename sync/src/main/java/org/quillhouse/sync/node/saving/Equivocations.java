@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.node.copying.CopyRules;
 import org.quillhouse.sync.node.copying.StorySync;
 import org.quillhouse.sync.node.env.Meter;
@@ -201,7 +202,9 @@ final class Equivocations {
   /// the edit can never be saved under these, or its words might be in the story twice.
   private void objectToLaptop(LaptopSender laptop, Edit first, int number) {
     Author author = first.author();
-    meters.count(Meter.DISPUTES_TOTAL);
+    if (!PutField.decidesWrite(author, number, replica.saved())) {
+      meters.count(Meter.DISPUTES_TOTAL);
+    }
     String step = "step " + number + " of " + author;
     if (!laptop.verified().followsUnverified(first)
         && (number < replica.saved().count(author) || isQuarantinedEverywhere(author, number))) {

@@ -31,6 +31,7 @@ final class PledgeRound {
   static final int OVERDUE_MILLIS = Connection.MAX_DEFERRAL_MILLIS + 150;
 
   private final Upstreams upstreams;
+  private final OvertakenWrites overtakenWrites;
   private final LoadedStory story;
   private final CopyRules copyRules;
   private final StoryReplica replica;
@@ -39,8 +40,13 @@ final class PledgeRound {
   private final NodeContext context;
 
   PledgeRound(
-      Upstreams upstreams, FollowedStory followed, NodeContext context, ThirdVoteWaits waits) {
+      Upstreams upstreams,
+      OvertakenWrites overtakenWrites,
+      FollowedStory followed,
+      NodeContext context,
+      ThirdVoteWaits waits) {
     this.upstreams = upstreams;
+    this.overtakenWrites = overtakenWrites;
     this.story = followed.story();
     this.copyRules = followed.copyRules();
     this.replica = story.replica();
@@ -106,6 +112,7 @@ final class PledgeRound {
         story.pledge(replica.get(vote.author()), vote.count());
       }
     }
+    overtakenWrites.onPledged();
   }
 
   /// Takes steps that another home has pledged, in place of any that are neither pledged nor saved

@@ -79,12 +79,14 @@ public final class StorySaver {
     replica = story.replica();
     clock = context.clock();
     voter = new Voter(upstreams, senders, followed);
-    pledgeRound = new PledgeRound(upstreams, followed, context, services.thirdVoteWaits());
     equivocations = new Equivocations(upstreams, senders, services.commit(), followed, context);
     passiveHome =
         new PassiveHome(story, followed.sync(), upstreams, senders, this::isHolding, context);
     savedNotices = new SavedNotices(story, upstreams, senders);
     forwarder = new EditForwarder(replica, upstreams, savedNotices, context);
+    var overtakenWrites = new OvertakenWrites(forwarder, followed, context);
+    pledgeRound =
+        new PledgeRound(upstreams, overtakenWrites, followed, context, services.thirdVoteWaits());
     var limits =
         new AdmissionLimits(
             story,
@@ -97,6 +99,7 @@ public final class StorySaver {
         new EditAdmission(
             limits,
             equivocations,
+            overtakenWrites,
             pledgeRound,
             passiveHome,
             forwarder,

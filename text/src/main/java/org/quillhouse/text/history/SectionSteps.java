@@ -1,0 +1,127 @@
+package org.quillhouse.text.history;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.Section;
+
+/// Counts the steps of a [History] that inserted or deleted a character of each [Section]. If one
+/// history has all of another and the same count, nobody has typed in that section in between.
+///
+/// It does nothing while the history grows. A question costs O(authors), and a binary search for
+/// each span that has come since the last one. It keeps a byte for each span. For one thread.
+public final class SectionSteps {
+  private static final byte UNKNOWN = 0;
+
+  private static final class Counted {
+    int steps;
+
+    /// For each span that inserts: one more than the number of its section, once that is known.
+    byte[] sections = {};
+  }
+
+  private final AuthorLogs logs;
+  private final List<Counted> counted = new ArrayList<>();
+  private final long[] totals = new long[Section.COUNT];
+
+  public SectionSteps(History history) {
+    logs = history.logs;
+  }
+
+  public long in(Section section) {
+    for (int index = 0; index < logs.size(); index++) {
+      countNewSteps(logs.get(index));
+    }
+    return totals[section.number()];
+  }
+
+  /// Whether an edit that the history lacks begins `section`, or refers to a character of it that
+  /// the history has.
+  public boolean touches(Edit edit, Section section) {
+    var steps = new long[Section.COUNT];
+    switch (edit) {
+      case Edit.Insert insert -> {
+        Id parent = insert.parent();
+        if (parent == null) {
+          return insert.root() == section;
+        }
+        addCharacters(parent.author(), parent.number(), parent.number() + 1, steps);
+      }
+      case Edit.Delete delete ->
+          addCharacters(
+              delete.target().author(), delete.target().from(), delete.target().to(), steps);
+      case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> {}
+    }
+    return steps[section.number()] > 0;
+  }
+
+  private void countNewSteps(AuthorLog log) {
+    Counted own = countedOf(log);
+    while (own.steps < log.count()) {
+      int span = log.spanOf(own.steps);
+      int end = Math.min(log.count(), log.end(span));
+      if (log.isInsert(span)) {
+        totals[sectionOf(log, span)] += end - own.steps;
+      } else if (log.isDelete(span)) {
+        int lowest = log.lowestDeleted(span, own.steps, end);
+        addCharacters(logs.get(log.targetAuthor(span)), lowest, lowest + end - own.steps, totals);
+      }
+      own.steps = end;
+    }
+  }
+
+  private void addCharacters(Author author, int from, int to, long[] bySection) {
+    AuthorLog log = logs.find(author);
+    if (log != null) {
+      addCharacters(log, from, Math.min(to, log.count()), bySection);
+    }
+  }
+
+  /// Characters with consecutive ids can be in different sections.
+  private void addCharacters(AuthorLog log, int from, int to, long[] bySection) {
+    for (int step = from; step < to; ) {
+      int span = log.spanOf(step);
+      int end = Math.min(to, log.end(span));
+      bySection[sectionOf(log, span)] += end - step;
+      step = end;
+    }
+  }
+
+  private int sectionOf(AuthorLog log, int span) {
+    int section = climb(log, span, UNKNOWN);
+    climb(log, span, (byte) (section + 1));
+    return section;
+  }
+
+  /// Goes up from a span that inserts, to a root or a span whose section is known, and marks those
+  /// on the way. It is done twice since a tree can be too deep for a stack.
+  private int climb(AuthorLog start, int startSpan, byte mark) {
+    AuthorLog log = start;
+    for (int span = startSpan; ; ) {
+      Counted own = countedOf(log);
+      if (span >= own.sections.length) {
+        own.sections = Arrays.copyOf(own.sections, log.spanCount() + log.spanCount() / 8);
+      }
+      if (own.sections[span] != UNKNOWN) {
+        return own.sections[span] - 1;
+      }
+      own.sections[span] = mark;
+      int step = log.targetStep(span);
+      if (log.targetAuthor(span) == AuthorLog.NOBODY) {
+        return step;
+      }
+      log = logs.get(log.targetAuthor(span));
+      span = log.spanOf(step);
+    }
+  }
+
+  private Counted countedOf(AuthorLog log) {
+    while (counted.size() <= log.index) {
+      counted.add(new Counted());
+    }
+    return counted.get(log.index);
+  }
+}
