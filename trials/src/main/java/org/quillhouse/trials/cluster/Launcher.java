@@ -64,9 +64,13 @@ public final class Launcher {
 
   /// The commit that is checked out, with `-dirty` after it if there are changes.
   public static String commit() {
+    return commit(root());
+  }
+
+  public static String commit(Path checkout) {
     var git =
         new ProcessBuilder("git", "describe", "--always", "--dirty", "--exclude=*")
-            .directory(root().toFile())
+            .directory(checkout.toFile())
             .redirectError(ProcessBuilder.Redirect.DISCARD);
     try {
       String commit =

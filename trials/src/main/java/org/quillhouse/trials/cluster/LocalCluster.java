@@ -41,7 +41,8 @@ public final class LocalCluster extends ClusterDirectory {
     private List<String> initOptions = List.of();
     private List<String> jvmOptions = List.of();
     private Function<Node, List<String>> wrapper = _ -> List.of();
-    private Function<Node, Path> launcher = _ -> Launcher.checkout();
+    private Path initLauncher = Launcher.checkout();
+    private Function<Node, Path> launcher = _ -> initLauncher;
 
     private Options(int count) {
       this.count = count;
@@ -87,6 +88,12 @@ public final class LocalCluster extends ClusterDirectory {
       return this;
     }
 
+    /// Runs `init` and the nodes of the checkout in `root`.
+    public Options checkout(Path root) {
+      initLauncher = root.toAbsolutePath().resolve("quillhouse");
+      return this;
+    }
+
     /// Chooses the launcher at each start of a node, in place of `./quillhouse`.
     public Options launcher(Function<Node, Path> choice) {
       launcher = choice;
@@ -119,7 +126,8 @@ public final class LocalCluster extends ClusterDirectory {
         }
         arguments.add(tls ? "--tls" : "--plaintext");
         arguments.addAll(initOptions);
-        Launcher.run(arguments.toArray(String[]::new)).orThrow();
+        Launcher.run(Launcher.quillhouse(initLauncher, List.of(Launcher.QUICK_START), arguments))
+            .orThrow();
         return new LocalCluster(this, folder, ports);
       } catch (RuntimeException e) {
         ports.forEach(PortBlock::close);

@@ -83,6 +83,20 @@ final class BenchmarksTest {
   }
 
   @Test
+  void anElectionOfTwoSmallDesksRunsOnTheNodesOfANamedCheckout() {
+    String line =
+        "bench election --case desks --desks 2 --nodes 3 --cores-per-node 0 --processes 1 --scale 0.01"
+            + " --runs 1 --seconds 2 --warm-up 1 --json --nodes-from "
+            + Launcher.root();
+
+    BenchReport report =
+        JsonMapper.shared().readValue(Launcher.run(line.split(" ")).orThrow(), BenchReport.class);
+
+    assertThat(report.figures())
+        .anyMatch(row -> row.name().equals("desks: hot, seen p99") && row.median() > 0);
+  }
+
+  @Test
   void theSearchFindsTheMostThatIsHeldFromAboveOrBelow() {
     for (int from : List.of(250, 9_000)) {
       CapacitySearch.Result result = searchWithLateness(from, 1);

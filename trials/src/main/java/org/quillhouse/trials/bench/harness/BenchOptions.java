@@ -21,8 +21,10 @@ public final class BenchOptions {
       description = "How long each run is measured (default: ${DEFAULT-VALUE}).")
   public int seconds = 30;
 
-  @Option(names = "--warm-up", description = "Seconds of typing before that (default: 15).")
-  int warmUpSeconds = 15;
+  @Option(
+      names = "--warm-up",
+      description = "Seconds of typing before that (default: ${DEFAULT-VALUE}).")
+  public int warmUpSeconds = 15;
 
   @Option(names = "--scale", description = "Multiplies the laptops and the stories (default: 1).")
   double scale = 1;
@@ -84,6 +86,12 @@ public final class BenchOptions {
       paramLabel = "OPTIONS",
       description = "JVM options for that cluster's nodes, such as a flight recording.")
   String nodeOptions = "";
+
+  @Option(
+      names = "--nodes-from",
+      paramLabel = "CHECKOUT",
+      description = "Runs another checkout's nodes, so that two versions get the same load.")
+  @Nullable Path nodesFrom;
 
   @Option(
       names = "--node-cores",

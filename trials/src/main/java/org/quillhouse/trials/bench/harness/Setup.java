@@ -20,7 +20,10 @@ public record Setup(
             + " cores"
             + (testbed.isPinned() ? ", nodes pinned" : "");
     return new Setup(
-        Objects.requireNonNullElseGet(options.commit, Launcher::commit),
+        Objects.requireNonNullElseGet(
+            options.commit,
+            () ->
+                Launcher.commit(Objects.requireNonNullElseGet(options.nodesFrom, Launcher::root))),
         Objects.requireNonNullElse(options.machines, options.dir == null ? here : "not described"),
         testbed.cluster().ca() != null,
         testbed.barrier().parts(),

@@ -24,13 +24,23 @@ import org.quillhouse.sync.protocol.Protocol;
 /// The threads and the TLS context that one run's light laptops share. Any thread may call it.
 public final class LightPool implements AutoCloseable {
   private final List<LightLoop> loops;
+  private final int watcherThreads;
   private final SslContext tls;
   private final boolean isForRelay;
   private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
-  private final AtomicInteger started = new AtomicInteger();
+  private final AtomicInteger typists = new AtomicInteger();
+  private final AtomicInteger watchers = new AtomicInteger();
 
-  /// @param isForRelay whether the laptops use a [QuietConnection]
+  /// A pool whose typists and watchers share `threads`.
   public LightPool(int threads, boolean isForRelay) {
+    this(threads, 0, isForRelay);
+  }
+
+  /// @param watcherThreads how many of `threads` are for [#startWatcher] alone. A key that is due
+  ///   then never waits while its thread reads a batch from thousands of watchers' sockets.
+  /// @param isForRelay whether the laptops use a [QuietConnection]
+  public LightPool(int threads, int watcherThreads, boolean isForRelay) {
+    this.watcherThreads = watcherThreads;
     this.isForRelay = isForRelay;
     loops =
         Stream.generate(() -> new LightLoop(failure -> firstFailure.compareAndSet(null, failure)))
@@ -38,8 +48,7 @@ public final class LightPool implements AutoCloseable {
             .toList();
     try {
       // Checking a certificate takes the client milliseconds, and the node nothing. The real
-      // laptops
-      // in each run check them.
+      // laptops in each run check them.
       tls =
           SslContextBuilder.forClient()
               .trustManager(InsecureTrustManagerFactory.INSTANCE)
@@ -54,13 +63,29 @@ public final class LightPool implements AutoCloseable {
 
   public CompletableFuture<LightLaptop> start(
       String user, LaptopOptions options, RandomGenerator random, LaptopListener listener) {
-    LightLoop loop = nextLoop();
+    return startOn(nextLoop(), user, options, random, listener);
+  }
+
+  /// Starts a laptop that will never type.
+  public CompletableFuture<LightLaptop> startWatcher(
+      String user, LaptopOptions options, RandomGenerator random, LaptopListener listener) {
+    LightLoop loop =
+        watcherThreads == 0 ? nextLoop() : loops.get(watchers.getAndIncrement() % watcherThreads);
+    return startOn(loop, user, options, random, listener);
+  }
+
+  private CompletableFuture<LightLaptop> startOn(
+      LightLoop loop,
+      String user,
+      LaptopOptions options,
+      RandomGenerator random,
+      LaptopListener listener) {
     return CompletableFuture.supplyAsync(
         () -> new LightLaptop(user, options, loop, networkOf(loop), random, listener), loop);
   }
 
   LightLoop nextLoop() {
-    return loops.get(started.getAndIncrement() % loops.size());
+    return loops.get(watcherThreads + typists.getAndIncrement() % (loops.size() - watcherThreads));
   }
 
   Network networkOf(LightLoop loop) {
