@@ -35,3 +35,4 @@ The tests imitate Firefox's copies, and none was pasted from a real Firefox.
 The rule also closed a case that nobody had listed: smaller cents on the line, as in `$19<small>99</small>`, had become $1999.
 
 A figure that Firefox's missing sheet struck out is still pasted as a plain one if it touches no other. Nothing in the copy tells it from any other word with a class.
+The page [now asks about every such paste](../bugs/editor/firefox-pasted-a-struck-price-as-plain.md).

@@ -201,6 +201,22 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await expect.poll(() => theirs.inputValue()).toBe("2099-05-02T12:00");
   });
 
+  test("a price that a style sheet struck out is not pasted as a plain one without a word", async () => {
+    const ana = await open();
+    const source = new FirefoxTab(await firefox.newPage());
+    onTestFinished(() => source.page.close());
+    await source.page.setContent(`<style>.old { text-decoration: line-through }</style>
+      <p>Now <span class="old">£40</span> £25`);
+    for (const chord of ["Control+a", "Control+c"]) await source.press(chord);
+    await ana.page.bringToFront();
+    await ana.focus("Story text");
+
+    await ana.press("Control+v");
+
+    await ana.has("3 words");
+    await ana.has("words that it struck out are plain now");
+  });
+
   test("words are copied and pasted, an old version is restored, and it goes to the wire", async () => {
     const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
     await ana.type("Aye. ");

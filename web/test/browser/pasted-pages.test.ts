@@ -92,6 +92,12 @@ test("digits that touch but were drawn differently are kept apart, and the page 
   await ana.page.getByText("may not be one number").waitFor();
 });
 
+test("a page whose styles were copied with it asks for no check", async () => {
+  const ana = await pasteIntoStory(`<p class="lead">Twelve <span class="hit">died</span>.</p>`);
+
+  expect(await ana.page.locator(".notices").innerText()).not.toMatch(/check/i);
+});
+
 test("a pasted picture is said to be left out, and its caption is marked as one", async () => {
   const ana = await pasteIntoStory(
     `<figure>${picture("")}<figcaption>The mayor in 2019</figcaption></figure>`,

@@ -76,6 +76,17 @@ export class CopiedPage {
     return this.#hasInlinedStyles || this.#sheetStyles.has(element);
   }
 
+  /** Whether a sheet that was left behind may have drawn some of the words unlike the rest. */
+  get lacksStyles(): boolean {
+    return [...this.elements].some(
+      ([element, { from, to }]) =>
+        from < to &&
+        to - from < this.#letters &&
+        element.matches("[class], span:not([style], [lang])") &&
+        !this.hasStylesOf(element),
+    );
+  }
+
   isBlock(element: Element): boolean {
     return this.#blocks.has(element);
   }

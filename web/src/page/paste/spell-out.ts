@@ -29,6 +29,8 @@ const UNNUMBERED =
 const APART = "[?]";
 const KEPT_APART = `Two figures touch in what you copied, but may not be one number. Check each ${APART}, and take it out.`;
 const NO_PICTURE = "A picture was left out, since a story cannot hold one.";
+const NO_STYLE_SHEET =
+  "The page’s style sheet was not copied, so words that it struck out are plain now. Take out any such words.";
 const QUOTATION_MARK = /\p{Quotation_Mark}/u;
 
 type Spelling = (text: AlignedText, letters: Letters) => void;
@@ -102,6 +104,7 @@ export function spellOut(plain: string, html: string, into: Destination): Spelle
       }),
     );
   if (page.hasPicture) doubt ??= NO_PICTURE;
+  if (page.lacksStyles) doubt = doubt ? `${doubt} ${NO_STYLE_SHEET}` : NO_STYLE_SHEET;
   const locate = text.locator();
   return {
     text: text.toString(),
