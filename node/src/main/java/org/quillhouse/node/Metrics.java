@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.management.ThreadMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -12,7 +13,9 @@ import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
+import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
 import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -22,10 +25,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.DoubleStream;
 import org.quillhouse.node.api.NodeStatus;
@@ -37,6 +42,7 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.DropCounters;
 import org.quillhouse.node.net.DropReason;
+import org.quillhouse.node.net.LoopTimes;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
@@ -55,8 +61,9 @@ final class Metrics implements MeterSink {
   private final CoreLoop core;
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final Timer saves = timer("save", "From an edit's arrival to its being saved");
-  private final Timer diskWrites = timer("disk_write", "A write and its fsync");
+  private final Timer saves;
+  private final Timer diskWrites;
+  private final LoopTimes loopTimes;
   private final List<Runnable> copies = new ArrayList<>();
 
   /// Micrometer holds what a counter reads only weakly.
@@ -64,6 +71,15 @@ final class Metrics implements MeterSink {
 
   Metrics(CoreLoop core) {
     this.core = core;
+    registry.config().meterFilter(new PauseBuckets());
+    saves = timer("save", "From an edit's arrival to its being saved");
+    diskWrites = timer("disk_write", "A write and its fsync");
+    loopTimes =
+        new LoopTimes(
+            nanosTo(timer("turn", "One turn of the core thread, in which no other key is read")),
+            nanosTo(timer("task_wait", "How long another thread's work waited for the core")),
+            nanosTo(timer("queue_wait", "How long the next user's message waited behind others")));
+    core.execute(() -> core.reportTimesTo(loopTimes));
     new JvmMemoryMetrics().bindTo(registry);
     new JvmGcMetrics().bindTo(registry);
     FunctionCounter.builder(
@@ -118,6 +134,10 @@ final class Metrics implements MeterSink {
 
   void onDiskWrite(long tookNanos) {
     diskWrites.record(tookNanos, TimeUnit.NANOSECONDS);
+  }
+
+  LoopTimes loopTimes() {
+    return loopTimes;
   }
 
   @Override
@@ -196,5 +216,23 @@ final class Metrics implements MeterSink {
         .description(help)
         .serviceLevelObjectives(BUCKETS)
         .register(registry);
+  }
+
+  private static LongConsumer nanosTo(Timer timer) {
+    return nanos -> timer.record(nanos, TimeUnit.NANOSECONDS);
+  }
+
+  /// Micrometer would give the collector's pauses only a sum and a maximum.
+  private static final class PauseBuckets implements MeterFilter {
+    @Override
+    public DistributionStatisticConfig configure(Meter.Id id, DistributionStatisticConfig config) {
+      if (!id.getName().equals("jvm.gc.pause")) {
+        return config;
+      }
+      return DistributionStatisticConfig.builder()
+          .serviceLevelObjectives(Arrays.stream(BUCKETS).mapToDouble(Duration::toNanos).toArray())
+          .build()
+          .merge(config);
+    }
   }
 }

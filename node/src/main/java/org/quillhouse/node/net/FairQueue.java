@@ -88,10 +88,15 @@ public final class FairQueue {
     return queue.isEmpty();
   }
 
+  /// How long the user at the head of the queue, which is not empty, has waited.
+  long firstWaitNanos() {
+    return nanos.getAsLong() - queue.sequencedValues().getFirst().sinceNanos();
+  }
+
   void serve() {
     long start = nanos.getAsLong();
     if (!queue.isEmpty()) {
-      onDelay.accept((start - queue.firstEntry().getValue().sinceNanos()) / 1_000_000);
+      onDelay.accept(firstWaitNanos() / 1_000_000);
     }
     long owedNanos = leftWaiting ? Math.min(start - leftAtNanos, LONGEST_SLICE_NANOS) : 0;
     int messagesEach = isStarting ? STARTING_MESSAGES : 1;

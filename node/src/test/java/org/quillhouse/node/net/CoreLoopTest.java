@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -90,6 +91,25 @@ final class CoreLoopTest {
 
       assertThat(written.get()).isTrue();
     }
+  }
+
+  @Test
+  void aLongTaskShowsInItsTurnsLengthAndInTheNextTasksWait() throws Exception {
+    var longestTurn = new LongAccumulator(Math::max, 0);
+    var longestWait = new LongAccumulator(Math::max, 0);
+    var times = new LoopTimes(longestTurn::accumulate, longestWait::accumulate, _ -> {});
+    core.execute(() -> core.reportTimesTo(times));
+
+    core.await(done -> {
+      core.execute(() -> {});
+      for (long began = System.nanoTime(); System.nanoTime() - began < 5_000_000; ) {
+        Thread.onSpinWait();
+      }
+      core.schedule(0, () -> core.schedule(0, () -> done.accept(true)));
+    });
+
+    assertThat(longestTurn.get()).isGreaterThanOrEqualTo(5_000_000);
+    assertThat(longestWait.get()).isGreaterThanOrEqualTo(5_000_000);
   }
 
   @Test
