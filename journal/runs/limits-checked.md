@@ -49,3 +49,19 @@ Two of the five were narrower than the bugs that they were offered for.
 | Staff can tell that a restricted id is taken. | A decoy story for writers gives one id two texts. For readers, we tried refusing both ids, and opening both empty. | Holds. For writers it is logic. For readers it rests on the published interface, in which a story that does not exist opens empty, and the entry says so. `TakenIdTest` also compares eight routes for two restricted stories, and for a used and an unused private id. They gave the same bytes. |
 | Founders that are installed again within a week found a second cluster. | A mark that `init` writes into the data folder, and that the first start uses up, fails for a copy of the unused folder. It also breaks the published rule that a node needs nothing from there. A mark elsewhere breaks the rule that a node writes nowhere else. | Holds, for founders whose own clocks are within the week. Any length of time leaves the same limit. `RetiredFoundersTest` states it. |
 | A lost change that no laptop has proved | Closing every story until `confirm` would hide the older words of one whose first list is lost. But only once-restricted stories may wait, and `confirm` would have to open it all the same. Staff could read those words when the backup was made. | Holds. It does not cover what a returning disk or the cluster's folder knows, nor words that were written under the lost list. `UnprovedChangeTest` states it, and demands the last. |
+
+## A fourth reading
+
+An engineer who wrote neither the entry nor `LineEdgeTest` tried to refute "words at a cell's or a paragraph's edge". The question was whether any design closes it whole,
+for stored stories too, while release 0.3.0 computes the same text. This was by reasoning alone, and nothing was run.
+
+**It holds.** The test tries every single insert. It does not try edits of several steps, so those were tried here:
+
+| Design | Why it fails |
+| --- | --- |
+| The digit's writer types it one gap further in: deletes the 0 of 130, and inserts "07" before it. | This does keep the digit out of the new row, whatever the names. But two people who do so at once make 130708, and it undoes a colleague's delete of the 0. An empty cell has no such gap, and retyping its tab doubles a column in the same way. |
+| The row's writer deletes the old line break, and types both breaks anew. | The row still lies on one side of the old break's tombstone, in the gap that it shared before. |
+| The row's writer retypes a whole neighbouring row. | A colleague's edits in that row are then stranded, or doubled. |
+| The row's writer picks an id that sorts last. | Ids sort by user first, and a node takes only a user's own name. |
+| Clients add a deleted character at each row's end when they open a story. | Two who are offline add one each, in the same gap, and tie as before. A tab of 0.3.0 types on whichever side its own rule picks. |
+| Readers put such a row last, or move the words. | Release 0.3.0 then computes another text, unless the move is a new edit, which comes too late for whoever has read the first. |

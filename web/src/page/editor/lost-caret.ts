@@ -1,4 +1,11 @@
-import { EditorState, type Extension, Prec, StateField, Transaction } from "@codemirror/state";
+import {
+  EditorState,
+  type Extension,
+  Facet,
+  Prec,
+  StateField,
+  Transaction,
+} from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import type { Range } from "../anchored-range";
 import { cellSelection } from "../formatting/cell-caret";
@@ -19,8 +26,12 @@ const whyLost = StateField.define<string | undefined>({
   },
 });
 
+/** Each may give another reason for which the caret is not where the user meant it to be. */
+export const caretDoubt = Facet.define<() => string | undefined>();
+
 export function refusalOfKeys(state: EditorState): string | undefined {
-  return state.field(whyLost, false);
+  const doubt = state.facet(caretDoubt).find((ask) => ask());
+  return doubt?.() ?? state.field(whyLost, false);
 }
 
 /**

@@ -4,6 +4,7 @@
  */
 import { type EditorState, StateEffect, StateField, Transaction } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
+import { rememberScreen } from "../editor/aimed-press";
 import { redraw } from "../editor/unreported-selection";
 import { draft, setDraft } from "./draft";
 import { drawn } from "./drawn-change";
@@ -121,6 +122,7 @@ export function othersWordsAt(state: EditorState, at: number): ShownChange | und
 export function showSuggestions(view: EditorView, changes: readonly ShownChange[]): void {
   const spelled = (all: readonly ShownChange[]) =>
     JSON.stringify(all.map(({ from, to, text, spans, user }) => [from, to, text, spans, user]));
-  if (spelled(changes) !== spelled(view.state.field(shownSuggestions).changes))
-    redraw(view, { effects: show.of(changes) });
+  if (spelled(changes) === spelled(view.state.field(shownSuggestions).changes)) return;
+  rememberScreen(view);
+  redraw(view, { effects: show.of(changes) });
 }
