@@ -23,6 +23,8 @@ export interface Approval {
   reason: string;
   /** Has a first release refused if a colleague has sent the story meanwhile. */
   onlyItem?: boolean;
+  /** Has a hold or a kill go out without its item's headline and slug. */
+  withoutHeadline?: boolean;
 }
 
 /** The identities of the characters at the edges of some signed words, as `nonce:step:user`. */

@@ -24,6 +24,7 @@ export function askToWithdraw(
   kind: "hold" | "kill",
   item: ItemHistory,
   lastReason?: string,
+  hadNoHeadline = false,
 ): void {
   const needsIt = ({ state }: ItemHistory) =>
     state !== "killed" && (kind === "kill" || state !== "held");
@@ -31,6 +32,8 @@ export function askToWithdraw(
   const [every, only] = [radio(), radio()];
   const [reason, reasonLabel] = reasonField(true);
   reason.value = lastReason ?? "";
+  const noHeadline = element("input", { type: "checkbox" });
+  noHeadline.checked = hadNoHeadline;
   const shown = new Set([item, ...others].map(({ uri }) => uri));
   const isWanted = ({ uri }: ItemHistory) => (every.checked ? shown.has(uri) : uri === item.uri);
   /** When each try was signed, which tells this dialog's sign-offs from colleagues'. */
@@ -46,7 +49,7 @@ export function askToWithdraw(
     if (overtaken.length > 0)
       await ask(`Your ${kind} was overtaken`, overtaken.map(whoWithdrew), "Close");
     const unseen = !only.checked && items.find((it) => !shown.has(it.uri) && needsIt(it));
-    if (unseen) askToWithdraw(history, kind, unseen, reason.value);
+    if (unseen) askToWithdraw(history, kind, unseen, reason.value, noHeadline.checked);
   };
   const form = sendForm(
     {
@@ -65,6 +68,7 @@ export function askToWithdraw(
             follows: it.latest,
             words: undefined,
             reason: reason.value.toWellFormed(),
+            ...(noHeadline.checked && { withoutHeadline: true }),
           }));
       },
       onSent: () => {
@@ -92,6 +96,7 @@ export function askToWithdraw(
         element("label", {}, only, "Only this one"),
       ),
     reasonLabel,
+    element("label", {}, noHeadline, "Leave out the headline and slug"),
   );
   const dialog = openDialog("brief", WORDING[kind].title, form);
   // The Enter that sent the last one must not send this too.

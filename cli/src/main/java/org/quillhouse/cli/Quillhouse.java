@@ -3,7 +3,9 @@ package org.quillhouse.cli;
 import java.security.Security;
 import org.quillhouse.cli.archive.ArchiveCommand;
 import org.quillhouse.cli.archive.HistoryCommand;
+import org.quillhouse.cli.archive.PurgeCommand;
 import org.quillhouse.cli.backup.BackupCommand;
+import org.quillhouse.cli.backup.GrepCommand;
 import org.quillhouse.cli.backup.RestoreCommand;
 import org.quillhouse.cli.cluster.ClusterCommand;
 import org.quillhouse.cli.confirm.ConfirmCommand;
@@ -42,6 +44,8 @@ import picocli.CommandLine.ScopeType;
       CustomerCommand.class,
       DeliverCommand.class,
       ArchiveCommand.class,
+      PurgeCommand.class,
+      GrepCommand.class,
       StatusCommand.class,
       ClusterCommand.class,
       BackupCommand.class,

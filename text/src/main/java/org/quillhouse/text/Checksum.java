@@ -47,7 +47,7 @@ public record Checksum(long key) {
       case Edit.Field field ->
           absorbStep(absorb(absorb(absorb(first, FIELD), field.name()), field.value()), number, 0);
       case Edit.SignOff signOff ->
-          absorbStep(absorb(absorb(first, SIGN_OFF), signOff.statement()), number, 0);
+          ofStatement(absorb(first, SIGN_OFF), number, signOff.statement());
       case Edit.Annotation annotation -> {
         long state = absorb(absorb(first, ANNOTATION), annotation.body());
         yield absorbStep(state, number, annotation.privileged() ? 1 : 0);
@@ -63,6 +63,14 @@ public record Checksum(long key) {
   @Override
   public String toString() {
     return "Checksum[key withheld]";
+  }
+
+  private long ofStatement(long state, int number, String statement) {
+    if (!ErasedStatement.isSealed(statement)) {
+      return absorbStep(absorb(state, statement), number, 0);
+    }
+    String covered = statement.substring(0, statement.length() - ErasedStatement.CORRECTION_DIGITS);
+    return absorbStep(absorb(state, covered), number, 1) + ErasedStatement.correctionIn(statement);
   }
 
   /// The sum over a delete's steps, in O(1).

@@ -255,7 +255,7 @@ public final class Replica {
     return text(section, 0, length(section));
   }
 
-  private String text(Section section, int from, int to) {
+  public String text(Section section, int from, int to) {
     checkRange(section, from, to);
     var text = new TextBuilder(to - from);
     forEachVisible(section, from, to, (log, start, end) -> text.append(log.characters, start, end));

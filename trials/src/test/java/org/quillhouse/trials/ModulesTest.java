@@ -68,6 +68,7 @@ class ModulesTest {
           "node",
           "node.membership",
           "node.membership.zookeeper",
+          "node.purge",
           "node.search",
           "node.search.index",
           "node.delivery",

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
@@ -19,6 +21,9 @@ import org.quillhouse.text.edit.Edit;
 /// has a small [BackupFile] for each successor, with its line's orders and its first edits.
 public record ArchivingRecords(BackupOrigin cluster) {
   private static final String SUFFIX = ".backup";
+
+  /// Of a file that is named for a purged story, and has the first story of its line.
+  private static final String PURGED = ".purged";
 
   /// Call it before the first order, which cannot be taken back.
   public void requireWritable() {
@@ -34,6 +39,39 @@ public record ArchivingRecords(BackupOrigin cluster) {
     save(
         orders,
         new BackupEntry(successor, edits.stream().map(it -> Batch.encode(List.of(it))).toList()));
+  }
+
+  /// Records a purge, before it is ordered. A restore of any backup then repeats it.
+  public void savePurge(String story, String origin) throws IOException {
+    DurableFiles.createPrivateFolder(folder());
+    DurableFiles.write(folder().resolve(story + PURGED), origin + "\n");
+  }
+
+  /// Each purged story, with the first of its line.
+  SortedMap<String, String> purges() throws IOException {
+    var origins = new TreeMap<String, String>();
+    for (Path file : filesEndingIn(PURGED)) {
+      String name = file.getFileName().toString();
+      origins.put(
+          name.substring(0, name.length() - PURGED.length()), Files.readString(file).strip());
+    }
+    return origins;
+  }
+
+  /// Takes a purged successor's first edits out of its record.
+  public void dropEditsOf(String story) throws IOException {
+    Path record = folder().resolve(story + SUFFIX);
+    if (Files.exists(record)) {
+      var orders = new ArrayList<Succession>();
+      BackupFile.read(record, orders::add, _ -> {});
+      save(orders, new BackupEntry(story, List.of()));
+    }
+    // What an `archive` that was killed has left.
+    for (Path draft : filesEndingIn(".part")) {
+      if (draft.getFileName().toString().startsWith(story + SUFFIX + ".")) {
+        Files.deleteIfExists(draft);
+      }
+    }
   }
 
   /// Takes over an older cluster's records, so that its backups can be restored once more.
@@ -65,11 +103,15 @@ public record ArchivingRecords(BackupOrigin cluster) {
   }
 
   List<Path> files() throws IOException {
+    return filesEndingIn(SUFFIX);
+  }
+
+  private List<Path> filesEndingIn(String suffix) throws IOException {
     if (Files.notExists(folder())) {
       return List.of();
     }
     try (Stream<Path> files = Files.list(folder())) {
-      return files.filter(it -> it.toString().endsWith(SUFFIX)).sorted().toList();
+      return files.filter(it -> it.toString().endsWith(suffix)).sorted().toList();
     }
   }
 

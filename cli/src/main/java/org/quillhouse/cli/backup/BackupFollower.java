@@ -4,13 +4,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.node.archive.Purges;
 import org.quillhouse.node.backup.FollowRoutes;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.node.purge.PurgeRoutes;
 
 /// `backup --follow`: one whole backup, and then one of the difference after another, for ever. A
 /// shard or a story that does not come at once is left to a later round. A folder that cannot be
@@ -113,10 +117,21 @@ final class BackupFollower {
       slow.cancel(false);
     }
     RestoreTrail.clear(path, origin);
+    confirmPurges();
     if (lack.isEmpty()) {
       say(path + " has caught up, and follows the cluster.");
     } else if (folder.held().orElseThrow().moment().began().plus(BEHIND).isBefore(Instant.now())) {
       say(path + " is falling behind in " + lack.get());
+    }
+  }
+
+  private void confirmPurges() throws IOException, InterruptedException {
+    folder.carryOutPurges();
+    Map<String, GossipMap.Entry> orders = folder.held().orElseThrow().orders();
+    for (String story : Purges.originsIn(orders).keySet()) {
+      if (!new Purges(orders::get).isFollowed(story)) {
+        admin.askAny("POST", PurgeRoutes.FOLLOWED, new PurgeRoutes.Subject(story), Map.class);
+      }
     }
   }
 

@@ -6,14 +6,18 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.archive.Purges;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.node.signoff.Erasure;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Names;
+import org.quillhouse.text.Checksum;
 
 /// Writes a backup as a stream, which [BackupReader] reads. Inside gzip, whose checksum covers it
 /// all, are:
@@ -51,6 +55,7 @@ final class BackupWriter implements AutoCloseable {
   private final ChecksumOnly zip;
   private final DataOutputStream out;
   private final Map<String, GossipMap.Entry> orders = new TreeMap<>();
+  private Optional<Erasure> erasure = Optional.empty();
   private boolean isEmpty = true;
   private long stories;
 
@@ -61,17 +66,24 @@ final class BackupWriter implements AutoCloseable {
     write(List.of());
   }
 
+  /// From now on it writes only what purges leave of each story: those among its own orders, and
+  /// among `earlier`.
+  synchronized void erase(Map<String, GossipMap.Entry> earlier, Checksum checksum) {
+    erasure =
+        Optional.of(
+            new Erasure(new Purges(key -> orders.getOrDefault(key, earlier.get(key))), checksum));
+  }
+
   synchronized void add(BackupEntry entry) throws IOException {
-    out.writeByte(STORY);
-    entry.write(out, Formats.BACKUP.newest());
-    isEmpty = false;
-    stories += Names.isInternal(entry.story()) ? 0 : 1;
+    if (write(STORY, entry)) {
+      isEmpty = false;
+      stories += Names.isInternal(entry.story()) ? 0 : 1;
+    }
   }
 
   /// Adds a story that it may have already.
   synchronized void addAgain(BackupEntry entry) throws IOException {
-    out.writeByte(LATER_COPY);
-    entry.write(out, Formats.BACKUP.newest());
+    write(LATER_COPY, entry);
   }
 
   synchronized void addOrders(Map<String, GossipMap.Entry> more) {
@@ -111,6 +123,16 @@ final class BackupWriter implements AutoCloseable {
   @Override
   public synchronized void close() {
     zip.close();
+  }
+
+  /// Returns false if the story is purged.
+  private boolean write(int kind, BackupEntry entry) throws IOException {
+    if (erasure.filter(it -> it.isGone(entry.story())).isPresent()) {
+      return false;
+    }
+    out.writeByte(kind);
+    erasure.map(it -> it.of(entry)).orElse(entry).write(out, Formats.BACKUP.newest());
+    return true;
   }
 
   private void write(List<Succession> archived) throws IOException {

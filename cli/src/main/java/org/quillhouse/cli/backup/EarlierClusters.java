@@ -10,6 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.quillhouse.cli.common.CustomerNotes;
@@ -116,7 +118,9 @@ final class EarlierClusters {
   /// that was a rehearsal, and either wrong guess does harm.
   ///
   /// @param isKnown whether the restored cluster will have an archiving anyway
-  void requireNoDoubt(Predicate<Succession> isKnown) throws IOException {
+  /// @param isPurged the same for a purge
+  void requireNoDoubt(Predicate<Succession> isKnown, Predicate<String> isPurged)
+      throws IOException {
     for (ClusterFolder folder : found.reversed()) {
       if (isReal(folder) || rehearsals.contains(folder.path())) {
         continue;
@@ -132,6 +136,11 @@ final class EarlierClusters {
       var deeds = new ArrayList<String>();
       if (!stories.isEmpty()) {
         deeds.add("archived " + String.join(", ", stories));
+      }
+      Set<String> purged = new TreeSet<>(recordsIn(folder).purges().keySet());
+      purged.removeIf(isPurged);
+      if (!purged.isEmpty()) {
+        deeds.add("purged " + String.join(", ", purged));
       }
       if (!customers.isEmpty()) {
         deeds.add("run `customer set` for " + String.join(", ", customers));

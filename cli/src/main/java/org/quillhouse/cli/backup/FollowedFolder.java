@@ -12,14 +12,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.archive.Purges;
 import org.quillhouse.node.config.DurableFiles;
+import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.text.Checksum;
 
@@ -56,6 +60,9 @@ final class FollowedFolder implements AutoCloseable {
   private @Nullable Future<Contents> merged;
   private long mergedUpTo;
 
+  /// The purges whose words no kept copy is known to have.
+  private Map<String, GossipMap.Entry> keptCopiesLack = Map.of();
+
   /// @param leastLaterBytes later parts are not merged until they have this size
   FollowedFolder(Path folder, Checksum checksum, long leastLaterBytes) throws IOException {
     this.folder = folder;
@@ -88,7 +95,7 @@ final class FollowedFolder implements AutoCloseable {
   /// Begins anew with a whole backup. Any earlier file stays, in a folder that can be restored too.
   void replace(BackupParts.Content whole) throws IOException, InterruptedException {
     finishMerge();
-    Contents draft = draft(whole);
+    Contents draft = draft(erasing(whole));
     if (contents != null) {
       Path kept = folder.resolve(KEPT + contents.held().moment().began().getEpochSecond());
       DurableFiles.createFolder(kept);
@@ -96,6 +103,7 @@ final class FollowedFolder implements AutoCloseable {
       Files.createLink(kept.resolve(FILE), folder.resolve(FILE));
       // The link is about to be the file's only name.
       DurableFiles.syncFolder(kept);
+      keptCopiesLack = Map.of();
     }
     adopt(draft);
   }
@@ -103,7 +111,7 @@ final class FollowedFolder implements AutoCloseable {
   /// Returns once the changes are durable. If it fails, the folder is as it was.
   void append(BackupParts.Content changes) throws IOException, InterruptedException {
     Contents before = inNewestFormat(Objects.requireNonNull(contents));
-    long end = before.parts().write(before.end(), changes);
+    long end = before.parts().write(before.end(), erasing(changes));
     contents = before.withLaterParts();
     if (contents.end() != end) {
       throw new IOException("what was written cannot be read back");
@@ -111,13 +119,63 @@ final class FollowedFolder implements AutoCloseable {
     if (merged == null
         && end - before.firstBytes()
             > Math.clamp(before.firstBytes(), leastLaterBytes, MAX_LATER_BYTES)) {
-      var task = new FutureTask<>(() -> draft(writer -> merge(before.parts().file(), end, writer)));
+      BackupParts.Content all = erasing(writer -> merge(before.parts().file(), end, writer));
+      var task = new FutureTask<>(() -> draft(all));
       Thread.ofPlatform().name("merge").daemon().start(task);
       merged = task;
       mergedUpTo = end;
     } else if (merged != null && merged.isDone()) {
       finishMerge();
     }
+  }
+
+  /// Rewrites each file here that may have words of a story which the folder knows to be purged. A
+  /// file whose first part has the order was written under it, and has none.
+  void carryOutPurges() throws IOException, InterruptedException {
+    Map<String, GossipMap.Entry> purges = Purges.among(held().orElseThrow().orders());
+    if (!held().orElseThrow().firstOrders().keySet().containsAll(purges.keySet())) {
+      finishMerge();
+      rewrite(Objects.requireNonNull(contents));
+    }
+    if (!purges.equals(keptCopiesLack)) {
+      try (Stream<Path> files = Files.list(folder)) {
+        for (Path kept :
+            files.filter(it -> isKeptCopy(it) && Files.exists(it.resolve(FILE))).toList()) {
+          purgeKeptCopy(kept, purges);
+        }
+      }
+      keptCopiesLack = purges;
+    }
+  }
+
+  private void purgeKeptCopy(Path kept, Map<String, GossipMap.Entry> purges)
+      throws IOException, InterruptedException {
+    try (var old = FileChannel.open(kept.resolve(FILE))) {
+      var parts = new BackupParts(old);
+      if (parts.readFirst(_ -> {}, _ -> {}).orders().keySet().containsAll(purges.keySet())) {
+        return;
+      }
+      long end = parts.readLater(parts.endOfFirst(), old.size(), _ -> {});
+      try (var draft = FileChannel.open(kept.resolve(DRAFT), CREATE, READ, WRITE)) {
+        new BackupParts(draft)
+            .write(
+                0,
+                erasing(writer -> {
+                  writer.addOrders(purges);
+                  merge(old, end, writer);
+                }));
+      }
+    }
+    DurableFiles.move(kept.resolve(DRAFT), kept.resolve(FILE));
+  }
+
+  /// A node that has yet to hear of a purge still sends the words.
+  private BackupParts.Content erasing(BackupParts.Content content) {
+    Map<String, GossipMap.Entry> known = held().map(HeldStories::orders).orElse(Map.of());
+    return writer -> {
+      writer.erase(known, checksum);
+      content.writeTo(writer);
+    };
   }
 
   /// Waits for any merge that is under way, and puts its file in place.
@@ -150,10 +208,11 @@ final class FollowedFolder implements AutoCloseable {
 
   /// An older release goes by the first part's format, and would cut newer parts off as damage.
   private Contents inNewestFormat(Contents found) throws IOException, InterruptedException {
-    if (found.parts().formatOfFirst() == Formats.BACKUP.newest()) {
-      return found;
-    }
-    Contents draft = draft(writer -> merge(found.parts().file(), found.end(), writer));
+    return found.parts().formatOfFirst() == Formats.BACKUP.newest() ? found : rewrite(found);
+  }
+
+  private Contents rewrite(Contents found) throws IOException, InterruptedException {
+    Contents draft = draft(erasing(writer -> merge(found.parts().file(), found.end(), writer)));
     adopt(draft);
     return draft;
   }

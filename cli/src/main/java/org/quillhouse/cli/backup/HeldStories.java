@@ -71,6 +71,11 @@ final class HeldStories {
     moment = part.moment();
   }
 
+  /// Those that the first part was written under.
+  Map<String, GossipMap.Entry> firstOrders() {
+    return first.orders();
+  }
+
   BackupOrigin origin() {
     return first.origin().orElseThrow();
   }
@@ -81,6 +86,10 @@ final class HeldStories {
 
   synchronized boolean has(Succession archiving) {
     return archived.contains(archiving);
+  }
+
+  synchronized Map<String, GossipMap.Entry> orders() {
+    return Map.copyOf(orders);
   }
 
   /// Those of these orders that are later than its own.

@@ -16,10 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.cli.common.Prompt;
 import org.quillhouse.cli.confirm.ConfirmCommand;
+import org.quillhouse.node.archive.Purges;
+import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.ClusterSecret;
@@ -29,10 +32,12 @@ import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.disk.BulkLoader;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.Rebuilds;
+import org.quillhouse.node.signoff.Erasure;
 import org.quillhouse.node.signoff.WireInBackup;
 import org.quillhouse.node.signoff.customer.WireLoss;
 import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.MalformedException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -82,6 +87,7 @@ public final class RestoreCommand implements Runnable {
   private final WireInBackup wire = new WireInBackup(Instant.now());
   private final Map<String, BulkLoader> disks = new HashMap<>();
   private final RestoredArchivings archivings = new RestoredArchivings();
+  private final Map<String, GossipMap.Entry> purges = new HashMap<>();
   private final CopiedLists lists = new CopiedLists();
 
   @Override
@@ -130,10 +136,12 @@ public final class RestoreCommand implements Runnable {
                 rehearsals.stream().map(it -> new ClusterFolder(it).path()).toList(),
                 folder,
                 System.err::println);
+        purges.putAll(Purges.among(found.orders()));
         for (ArchivingRecords records : earlier.archivings()) {
           archivings.addAll(records);
+          records.purges().forEach((story, origin) -> purges.putAll(Purges.order(story, origin)));
         }
-        earlier.requireNoDoubt(archivings::has);
+        earlier.requireNoDoubt(archivings::has, new Purges(purges::get)::isPurged);
         if (earlier.lacksFolder()) {
           askBeforeReopening();
         }
@@ -157,6 +165,11 @@ public final class RestoreCommand implements Runnable {
             "Repeated any later archivings of the cluster in %s. Repeat any that were run from another copy of that folder.%n",
             records.cluster().folder());
       }
+      for (Map.Entry<String, String> purge : Purges.originsIn(purges).entrySet()) {
+        var records = new ArchivingRecords(BackupOrigin.of(folder));
+        records.savePurge(purge.getKey(), purge.getValue());
+        records.dropEditsOf(purge.getKey());
+      }
       earlier.copyLaterCustomersTo(folder);
       earlier.leadTo(folder);
       if (earlier.firstClusterId().isEmpty()) {
@@ -164,13 +177,14 @@ public final class RestoreCommand implements Runnable {
             "This backup names no cluster, so laptops will keep their newer edits from this cluster. To get them, copy the old desk.id into each folder that has one.");
       }
       var orders = new HashMap<>(archivings.orders());
+      orders.putAll(purges);
       orders.putAll(wire.orders());
       found.moment().ifPresent(it -> orders.putAll(WireLoss.backedUpAt(it.began())));
       if (earlier.lacksFolder()) {
         String since = found.moment().map(it -> it.began().toString()).orElse("its backup");
         orders.putAll(
             WireLoss.leaveToAdmin(
-                "A restore did not find the old cluster's folder. Have you repeated every `archive` made since %s?"
+                "A restore did not find the old cluster's folder. Have you repeated every `archive` and `purge` made since %s?"
                     .formatted(since)));
       }
       orders.putAll(WireLoss.unconfirmedIn(found.orders()));
@@ -254,13 +268,20 @@ public final class RestoreCommand implements Runnable {
   /// Returns the ids of the damaged stories.
   private Set<String> load(OpenBackup backup, long stories, NodeConfig anyNode, long checksumKey)
       throws IOException {
+    var erasure = new Erasure(new Purges(purges::get), new Checksum(checksumKey));
     if (!keepsEmbargoes) {
-      wire.holdEmbargoesIn(each -> backup.read(_ -> {}, each));
+      wire.holdEmbargoesIn(each -> backup.read(_ -> {}, it -> each.accept(erasure.of(it))));
     }
     for (BulkLoader disk : disks.values()) {
       disk.noteDigestKey(checksumKey);
     }
     var homes = new RestoredDisks(anyNode, disks, checksumKey, archivings::names);
+    Consumer<BackupEntry> add =
+        entry -> {
+          if (!erasure.isGone(entry.story())) {
+            homes.add(erasure.of(entry));
+          }
+        };
     try (var _ =
         new ProgressLines(() ->
             "Wrote %d%% of %s."
@@ -268,10 +289,11 @@ public final class RestoreCommand implements Runnable {
                     Math.min(100, 100 * homes.storiesWritten() / Math.max(1, stories)),
                     Plurals.stories(stories)))) {
       backup.read(
-          _ -> {}, entry -> homes.add(wire.amend(lists.complete(archivings.complete(entry)))));
-      archivings.newStories().map(lists::complete).forEach(homes::add);
-      lists.newStories().forEach(homes::add);
-      wire.newStories().forEach(homes::add);
+          _ -> {},
+          entry -> add.accept(wire.amend(lists.complete(archivings.complete(erasure.of(entry))))));
+      archivings.newStories().map(lists::complete).forEach(add);
+      lists.newStories().forEach(add);
+      wire.newStories().forEach(add);
       return homes.finish();
     }
   }

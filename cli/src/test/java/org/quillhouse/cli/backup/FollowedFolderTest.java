@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.archive.Purges;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.net.peer.GossipMap;
@@ -127,6 +129,29 @@ final class FollowedFolderTest {
             .hasSize(2)
             .containsAllEntriesOf(first)
             .containsAllEntriesOf(news);
+      }
+    }
+  }
+
+  @Test
+  void aPurgeTakesAStoryOutOfEveryFileAndKeepsItOutThoughANodeSendsItAgain() throws Exception {
+    try (var folder = new FollowedFolder(dir, CHECKSUM, NEVER_MERGED)) {
+      folder.replace(this::nextWord);
+      folder.replace(this::nextWord);
+      folder.append(writer -> {
+        writer.addOrders(Purges.order("count", "count"));
+        finish(writer, 2);
+      });
+    }
+    try (var folder = new FollowedFolder(dir, CHECKSUM, NEVER_MERGED)) {
+      folder.carryOutPurges();
+      folder.append(this::nextWord);
+    }
+    for (Path copy : List.of(dir, dir.resolve("until-0"))) {
+      assertThat(Files.readString(copy.resolve(FollowedFolder.FILE), StandardCharsets.ISO_8859_1))
+          .doesNotContain("ana");
+      try (var backup = new OpenBackup(copy)) {
+        assertThat(backup.read(_ -> {}, _ -> {}).stories()).isZero();
       }
     }
   }

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,12 +15,14 @@ import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.Feature;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.LostList;
@@ -48,6 +49,8 @@ public record AuditRoutes(
     implements Feature {
   /// One user's changes make one entry for each stretch of this long.
   private static final int CHANGE_SECONDS = 600;
+
+  private static final String UNDATED = "at this time or later";
 
   /// @param silentNodes those that may have entries for an open story which are not yet saved
   public record Audit(List<AuditEntry> entries, List<String> silentNodes) {}
@@ -94,20 +97,67 @@ public record AuditRoutes(
     entries.addAll(signOffs.story(story));
     LostList.allIn(statements.read(LostList.notesOf(story))).forEach(it -> entries.add(lineOf(it)));
     ReadResult<History> read = core.await(it -> reads.readHistoryFor(user, story, it));
-    TextRenderer.contentOf(read)
-        .ifPresent(history -> {
-          history
-              .version()
-              .counts()
-              .keySet()
-              .forEach(author -> addChanges(history, author, entries));
-          addUndatedChanges(history, entries);
-          history.signOffs().stream()
-              .filter(AccessRecord::isOne)
-              .forEach(it -> entries.add(shareIn(AccessRecord.in(it))));
-        });
+    var ofEdits = new ArrayList<AuditEntry>();
+    TextRenderer.contentOf(read).ifPresent(history -> ofEdits.addAll(entriesIn(history)));
+    for (Edit.SignOff kept : statements.read(keptAs(story))) {
+      ofEdits.addAll(List.of(Json.MAPPER.readValue(kept.statement(), AuditEntry[].class)));
+    }
+    ofEdits.stream().filter(it -> !it.detail().equals(UNDATED)).forEach(entries::add);
+    entries.addAll(
+        ofEdits.stream()
+            .filter(it -> it.detail().equals(UNDATED))
+            .map(it -> dated(it, entries))
+            .toList());
     return new Audit(
         entries.stream().sorted(Comparator.comparing(AuditEntry::at)).toList(), silent);
+  }
+
+  /// The lines that come from a story's own edits.
+  public static List<AuditEntry> entriesIn(History history) {
+    var entries = new LinkedHashSet<AuditEntry>();
+    Set<Author> authors = history.version().counts().keySet();
+    authors.forEach(author -> addChanges(history, author, entries));
+    Set<String> dated = entries.stream().map(AuditEntry::user).collect(Collectors.toSet());
+    authors.stream()
+        .map(Author::user)
+        // Names in brackets are the cluster's own.
+        .filter(user -> !user.startsWith("(") && !dated.contains(user))
+        .forEach(user -> entries.add(new AuditEntry(Instant.EPOCH, user, "change", UNDATED)));
+    history.signOffs().stream()
+        .filter(AccessRecord::isOne)
+        .forEach(it -> entries.add(shareIn(AccessRecord.in(it))));
+    return List.copyOf(entries);
+  }
+
+  /// Saves lines of a story's audit apart from its edits, which are about to be purged.
+  public static void keep(StatementStore statements, String story, List<AuditEntry> entries)
+      throws InterruptedException, CoreBusyException {
+    var lines = new ArrayList<String>();
+    addAsStatements(entries, lines);
+    for (String line : lines) {
+      statements.enter(keptAs(story), line);
+    }
+  }
+
+  private static void addAsStatements(List<AuditEntry> entries, List<String> statements) {
+    String all = Json.MAPPER.writeValueAsString(entries);
+    if (Edit.SignOff.isValid(all)) {
+      statements.add(all);
+    } else if (entries.size() == 1 && entries.getFirst().detail().isEmpty()) {
+      throw HttpProblem.badRequest("A line of the audit is too long, or not Unicode.");
+    } else if (entries.size() == 1) {
+      // A line that names several of the longest access lists. The lists themselves stay.
+      AuditEntry line = entries.getFirst();
+      addAsStatements(
+          List.of(new AuditEntry(line.at(), line.user(), line.action(), "")), statements);
+    } else {
+      addAsStatements(entries.subList(0, entries.size() / 2), statements);
+      addAsStatements(entries.subList(entries.size() / 2, entries.size()), statements);
+    }
+  }
+
+  private static String keptAs(String story) {
+    return Names.attachedTo(story, "kept-audit");
   }
 
   private static void addChanges(History history, Author author, Set<AuditEntry> entries) {
@@ -140,19 +190,14 @@ public record AuditRoutes(
   }
 
   /// A user none of whose steps has a time, such as a spike, is dated by their first other line.
-  private static void addUndatedChanges(History history, Set<AuditEntry> entries) {
-    Map<String, List<AuditEntry>> byUser =
-        entries.stream().collect(Collectors.groupingBy(AuditEntry::user));
-    for (Author author : history.version().counts().keySet()) {
-      List<AuditEntry> theirs = byUser.getOrDefault(author.user(), List.of());
-      // Names in brackets are the cluster's own.
-      if (!author.user().startsWith("(")
-          && theirs.stream().noneMatch(it -> it.action().equals("change"))) {
-        Instant at =
-            theirs.stream().map(AuditEntry::at).min(Instant::compareTo).orElse(Instant.EPOCH);
-        entries.add(new AuditEntry(at, author.user(), "change", "at this time or later"));
-      }
-    }
+  private static AuditEntry dated(AuditEntry change, Set<AuditEntry> others) {
+    Instant at =
+        others.stream()
+            .filter(it -> it.user().equals(change.user()))
+            .map(AuditEntry::at)
+            .min(Instant::compareTo)
+            .orElse(Instant.EPOCH);
+    return new AuditEntry(at, change.user(), change.action(), UNDATED);
   }
 
   private static AuditEntry lineOf(LostList note) {

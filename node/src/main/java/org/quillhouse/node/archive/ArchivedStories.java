@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -237,6 +238,20 @@ public record ArchivedStories(GossipMap orders) implements AccessPolicy.Archivin
     return freeze != null && Math.abs(epochSeconds - freeze.epochSeconds()) < FREEZE_SECONDS;
   }
 
+  public Purges purges() {
+    return new Purges(orders::get);
+  }
+
+  /// Each purged story, with the first of its line. O(orders).
+  public SortedMap<String, String> purged() {
+    return Purges.originsIn(orders);
+  }
+
+  @Override
+  public boolean isPurged(String story) {
+    return purges().isPurged(story);
+  }
+
   public ArchivingSnapshot snapshot() {
     var latest = new HashMap<String, String>();
     all().forEach(it -> latest.put(it.story(), latestOf(it.story())));
@@ -249,6 +264,7 @@ public record ArchivedStories(GossipMap orders) implements AccessPolicy.Archivin
         orders.under(HANDOVER).keySet().stream()
             .filter(this::isUnfinished)
             .collect(Collectors.toSet()),
+        purged().keySet(),
         lines);
   }
 

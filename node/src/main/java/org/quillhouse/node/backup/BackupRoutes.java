@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.ApiRequest;
@@ -78,10 +79,18 @@ public final class BackupRoutes implements Feature {
   private final HeapBudget heap;
   private final Backups backups;
   private final Rebuilds rebuilds;
+  private final UnaryOperator<BackupEntry> erasure;
   private final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit(6);
 
+  /// @param erasure gives what purges leave of a story, which in memory may be from before one
   public BackupRoutes(
-      CoreLoop core, Backups backups, Shards sharding, HeapBudget heap, Rebuilds rebuilds) {
+      CoreLoop core,
+      Backups backups,
+      Shards sharding,
+      HeapBudget heap,
+      Rebuilds rebuilds,
+      UnaryOperator<BackupEntry> erasure) {
+    this.erasure = erasure;
     this.core = core;
     this.sharding = sharding;
     this.heap = heap;
@@ -182,7 +191,8 @@ public final class BackupRoutes implements Feature {
     for (Optional<Backups.Copy> copy : agreed) {
       Backups.Wish wish = wishes.get(entries.size());
       try {
-        entries.add(copy.isPresent() ? entryOf(wish.story(), copy.get()) : savedEntry(wish));
+        entries.add(
+            erasure.apply(copy.isPresent() ? entryOf(wish.story(), copy.get()) : savedEntry(wish)));
       } catch (HttpProblem problem) {
         if (entries.isEmpty()) {
           throw problem;

@@ -220,6 +220,16 @@ final class Journal {
     return new Plan(changes, mayWait, rewritten, stored, checkpointed, out.size(), showsEarly);
   }
 
+  /// A write that checkpoints every waiting value and deletes every record, since a record still
+  /// has the values that were replaced after it.
+  Plan planEmptying() {
+    var stored = new ArrayList<Disk.Change>();
+    oldestFirst.values().forEach(it -> stored.add(new Disk.Put(it.key, it.value())));
+    stored.add(new Disk.DeleteRange(START, END));
+    firstRecord = nextRecord;
+    return new Plan(List.of(), false, List.of(), stored, oldestFirst.size(), 0, false);
+  }
+
   /// Call it once the plan is durable.
   void apply(Plan plan) {
     for (int left = plan.checkpointed(); left > 0; left--) {

@@ -96,6 +96,7 @@ public record ApiRequest(
               403, "This needs the role " + role.name().toLowerCase(Locale.ROOT) + ".");
       case AccessPolicy.Archived(String successor) ->
           throw new HttpProblem(403, "This story is archived. It carries on as " + successor + ".");
+      case AccessPolicy.Purged _ -> throw new HttpProblem(410, "This story has been purged.");
       case AccessPolicy.Hidden _ -> throw HttpProblem.notFound("There is no such story.");
       case AccessPolicy.NeedsAccess(AccessLevel level) ->
           throw new HttpProblem(403, "This story's list does not let you " + level + " it.");

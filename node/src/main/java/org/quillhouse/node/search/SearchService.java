@@ -2,6 +2,7 @@ package org.quillhouse.node.search;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.quillhouse.node.access.AccessLists;
@@ -125,5 +126,10 @@ public final class SearchService implements Feature {
   /// @param delayMillis how long the indexer waits, unless somebody asks sooner
   public void start(long delayMillis) {
     indexer.start(delayMillis);
+  }
+
+  /// See [Indexer#purge].
+  public void purge(Collection<String> stories) throws InterruptedException {
+    indexer.purge(stories);
   }
 }

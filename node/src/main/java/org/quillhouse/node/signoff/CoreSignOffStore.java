@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.archive.Purges;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.ledger.CoreStatementStore;
 import org.quillhouse.node.net.CoreBusyException;
@@ -28,6 +29,7 @@ import org.quillhouse.sync.node.feature.SignOffNews;
 import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.sync.node.feature.WriteQuota;
 import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.text.Checksum;
 import org.quillhouse.text.edit.Edit;
 
 /// The stories as this node's core has them. For any thread but the core's.
@@ -145,7 +147,10 @@ record CoreSignOffStore(
       ReadResult<List<Edit.SignOff>> result =
           core.await(answer ->
               log.read(story, watch.unlessLost(story, answer, new ReadResult.NotNow<>())));
-      return TextRenderer.contentOf(result).orElse(List.of());
+      List<Edit.SignOff> statements = TextRenderer.contentOf(result).orElse(List.of());
+      // A story in memory may be from before a purge. These copies are never compared or stored.
+      var erasure = new Erasure(new Purges(rebuilds.quorum().orders()::get), new Checksum(0));
+      return erasure.mayChange(story) ? statements.stream().map(erasure::of).toList() : statements;
     } catch (HttpProblem problem) {
       noteStall(story, core.ask(() -> node.placementOf(story)));
       throw problem;

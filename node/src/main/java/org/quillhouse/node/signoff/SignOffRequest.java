@@ -39,7 +39,8 @@ record SignOffRequest(
     @Nullable SignedText words,
     @Nullable String reason,
     @Nullable Integer revision,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean onlyItem) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean onlyItem,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean withoutHeadline) {
   /// Far more than the longest headline and note. It keeps a volume of the feed within 2 MB.
   private static final int MAX_RECORD_BYTES = 64 << 10;
 
@@ -60,7 +61,7 @@ record SignOffRequest(
       @Nullable SignedText words,
       @Nullable String reason,
       @Nullable Integer revision) {
-    this(kind, signedAt, follows, words, reason, revision, null);
+    this(kind, signedAt, follows, words, reason, revision, null, null);
   }
 
   /// Makes the checks that depend on the body alone, and so fail for every attempt or for none.
@@ -78,6 +79,9 @@ record SignOffRequest(
   private void checkForm() {
     if (required(kind, "a kind").hasWords()) {
       required(required(words, "words").version(), "a version");
+      if (Boolean.TRUE.equals(withoutHeadline)) {
+        throw HttpProblem.badRequest("Only a hold or a kill can go without its headline.");
+      }
     } else if (words != null) {
       throw HttpProblem.badRequest("A hold or a kill has no words.");
     }
@@ -146,9 +150,11 @@ record SignOffRequest(
 
   /// The request as it is filed.
   ///
+  /// @param draft the story that it was sent to
   /// @param proof of its words, if it has any
   SignOffRecord toRecord(
       String by,
+      String draft,
       SignOffs signOffs,
       VersionedText.@Nullable Range proof,
       WireRules rules,
@@ -157,6 +163,11 @@ record SignOffRequest(
     String key = key(signOffs.story(), by);
     Optional<SignOffRecord> followed = followedIn(signOffs, rules.loss());
     Optional<String> followedId = followedIdIn(signOffs);
+    SignOffRecord.Origin origin =
+        followed
+            .map(SignOffRecord::origin)
+            .orElse(new SignOffRecord.Origin(followedId.orElse(key), signedAt));
+    String sentTo = draft.equals(signOffs.story()) ? null : draft;
     var signOff =
         new SignOffRecord(
             SignOffRecord.FORMAT,
@@ -167,9 +178,7 @@ record SignOffRequest(
             signedAt,
             kind,
             followedId.orElse(null),
-            followed
-                .map(SignOffRecord::origin)
-                .orElse(new SignOffRecord.Origin(followedId.orElse(key), signedAt)),
+            origin,
             followed
                 .map(it -> rules.revisionAfter(signOffs, it))
                 .orElse(follows == null ? 1 : rules.revisionAboveLost()),
@@ -179,7 +188,9 @@ record SignOffRequest(
             proof == null ? null : proof.excerpt(),
             now,
             rebuild,
-            follows == null ? onlyItem : null);
+            follows == null ? onlyItem : null,
+            kind.hasWords() ? sentTo : signOffs.draftOfStop(origin.id(), sentTo),
+            withoutHeadline);
     if (proof != null) {
       checkEmbargo(signOff, proof.presentFields(), now);
       if (!DeskFields.mayBeLanguage(proof.fields().getOrDefault(DeskFields.LANGUAGE, "").strip())) {

@@ -122,6 +122,11 @@ public final class SignOffRoutes implements Feature {
         .toList();
   }
 
+  /// The `uri` of each item that would be left without its words, if `story` were purged.
+  public List<String> itemsStandingOn(String story) throws InterruptedException, CoreBusyException {
+    return signOffsOf(story).itemsStandingOn(it -> it.draft() == null || it.source().equals(story));
+  }
+
   private static AuditEntry auditEntryOf(SignOffRecord signOff) {
     // An earlier release's `takenAt` may be only a bound, which is five minutes early.
     Instant at = signOff.cameBeforeLedgers() ? signOff.signedAt() : signOff.takenAt();
@@ -278,6 +283,9 @@ public final class SignOffRoutes implements Feature {
     return request -> {
       clock.catchUp(request.raw().arrivedNanos());
       SignOffRecord signOff = lookUps.serve(request, () -> signOffFor(request));
+      if (signOff.kind().hasWords() && archived.purges().erasesSignOffsFrom(signOff.source())) {
+        throw new HttpProblem(410, "The words of this sign-off have been purged.");
+      }
       try (var bodies =
           new SignedBodies(
               signOff,

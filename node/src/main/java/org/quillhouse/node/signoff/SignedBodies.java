@@ -126,7 +126,7 @@ final class SignedBodies implements AutoCloseable {
     }
     borrowFor(words.length());
     return store.get(
-        signOff.story(), words.sha256(), () -> drafts.find(words).map(VersionedText.Range::text));
+        signOff.source(), words.sha256(), () -> drafts.find(words).map(VersionedText.Range::text));
   }
 
   private String html(String text) throws InterruptedException, CoreBusyException {
@@ -136,7 +136,7 @@ final class SignedBodies implements AutoCloseable {
     }
     borrowFor(storedHtmlLength());
     return store.get(
-        signOff.story(), sha256, () -> drafts.find(words).map(VersionedText.Range::html));
+        signOff.source(), sha256, () -> drafts.find(words).map(VersionedText.Range::html));
   }
 
   private int storedHtmlLength() {

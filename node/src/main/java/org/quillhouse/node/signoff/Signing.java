@@ -87,7 +87,12 @@ record Signing(
     SignedText words = request.words();
     if (words == null) {
       return request.toRecord(
-          attempt.user, known, null, publisher.rulesFor(known, clock.instant()), rebuild);
+          attempt.user,
+          attempt.draft,
+          known,
+          null,
+          publisher.rulesFor(known, clock.instant()),
+          rebuild);
     }
     request.checkTime(clock.instant(), store.lastLossOf(known.story()).at());
     // The ledger would refuse them too, but only after they had been stored.
@@ -99,14 +104,19 @@ record Signing(
     VersionedText.Range proof = attempt.source.prove(words);
     SignOffRecord signOff =
         request.toRecord(
-            attempt.user, known, proof, publisher.rulesFor(known, clock.instant()), rebuild);
+            attempt.user,
+            attempt.draft,
+            known,
+            proof,
+            publisher.rulesFor(known, clock.instant()),
+            rebuild);
     // The record is kept in its ledger, and twice in the feed log.
     List<String> bodies = Stream.of(proof.text(), proof.html()).filter(Objects::nonNull).toList();
     store.chargeStory(
         attempt.user,
         bodies.stream().mapToInt(String::length).sum() + 3 * signOff.encode().length());
     for (String body : bodies) {
-      new SignedTextStore(store).put(known.story(), body);
+      new SignedTextStore(store).put(signOff.source(), body);
     }
     attempt.checkToken.run();
     return signOff;

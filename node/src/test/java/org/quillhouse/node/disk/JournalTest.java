@@ -60,6 +60,13 @@ final class JournalTest {
       var running = new Journal(WINDOW_BYTES);
       for (int write = 0; write < 600; write++) {
         List<Disk.Change> changes = someChanges(random);
+        if (write % 97 == 96) {
+          Journal.Plan emptying = running.planEmptying();
+          stored.apply(emptying.stored());
+          running.apply(emptying);
+          assertThat(stored.entries.subMap(Journal.START, Journal.END)).isEmpty();
+          assertThat(spelled(stored.all())).isEqualTo(spelled(expected.all()));
+        }
         Journal.Plan plan = running.plan(changes, random.nextInt(10) > 0);
         stored.apply(plan.stored());
         running.apply(plan);

@@ -142,6 +142,10 @@ final class OneOffReads implements StoryReads {
 
   private <T> void awaitSaved(
       String id, Need need, Function<HostedStory, T> part, PendingAnswer<ReadResult<T>> read) {
+    if (stories.purged().contains(id)) {
+      read.give(new ReadResult.NoSuchStory<>());
+      return;
+    }
     stories.with(
         id,
         read::isPending,

@@ -136,7 +136,9 @@ final class RepairQueue {
           job,
           () ->
               stories.withIfReadable(
-                  job.story(), story -> copy(job, story), () -> finish(job, false)));
+                  job.story(),
+                  story -> copy(job, story),
+                  () -> finish(job, stories.purged().contains(job.story()))));
     }
   }
 

@@ -62,6 +62,22 @@ class EarlierSignOffsTest {
     assertThat(wire.fetch("rates", crossed)).isEqualTo(kind == KILL ? 410 : 200);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {UNDER_EMBARGO, ",\"withdraws\":true"})
+  void aPurgeTakesTheirReasonsAndLeavesTheirIdsAndFates(String ending) {
+    String first = store(RELEASE, null, EMBARGO, "");
+    String kill = store(KILL, first, null, ending);
+    String other = store(RELEASE, null, null, "");
+    vote(other, "1 out");
+
+    ErasureTest.purge(wire, "rates");
+
+    assertThat(wire.stories.toString()).doesNotContain("take ");
+    assertThat(wire.signOffsOf("rates").ids()).containsExactlyInAnyOrder(first, kill, other);
+    assertThat(wire.withdrawnIn("rates")).containsExactly(first);
+    assertThat(wire.customer().idsAt(EMBARGO)).containsExactly(other);
+  }
+
   @Test
   void theWordsThatLiftALateHoldHaveTheHighestRevision() {
     String first = store(RELEASE, null, null, "");

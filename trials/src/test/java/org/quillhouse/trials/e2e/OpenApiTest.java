@@ -128,6 +128,10 @@ class OpenApiTest {
         200);
     call("get /api/backup/lag", "", 200);
     call("get /api/backup/orders", "", 200);
+    call("post /api/purge/plan", Map.of("story", "verdict"), 409);
+    call("post /api/purge", Map.of("story", "verdict", "audit", List.of()), 409);
+    call("post /api/purge/progress", Map.of("story", "verdict"), 200);
+    call("post /api/purge/followed", Map.of("story", "verdict"), 409);
     call("post /api/backup/lag", Map.of("expected", false), 200);
     call("post /api/cluster/void-tokens", Map.of("all", false), 400);
     var lists = Map.of("tags", Map.of("verdict", ""), "ignoredUsers", List.of());

@@ -200,7 +200,10 @@ public final class StoryIndex implements Closeable {
             new IndexWriterConfig(SearchTerms.ANALYZER)
                 .setRAMBufferSizeMB(BUFFER_MEGABYTES)
                 .setMergeScheduler(mergeScheduler())
-                .setMergePolicy(new TieredMergePolicy().setMaxMergedSegmentMB(SEGMENT_MEGABYTES))
+                .setMergePolicy(
+                    new TieredMergePolicy()
+                        .setMaxMergedSegmentMB(SEGMENT_MEGABYTES)
+                        .setForceMergeDeletesPctAllowed(0))
                 .setMaxFullFlushMergeWaitMillis(0)
                 .setCommitOnClose(false));
     writer.setLiveCommitData(FORMAT.entrySet(), false);
@@ -356,6 +359,18 @@ public final class StoryIndex implements Closeable {
   /// Shows readers what has been put and removed.
   void refresh() throws IOException {
     searchers.maybeRefreshBlocking();
+  }
+
+  /// Rewrites each segment that has a removed or replaced document, whose words are still in it.
+  void dropWhatIsGone() throws IOException {
+    refresh();
+    // A pass leaves out the segments that were already being merged.
+    while (writer.hasDeletions()) {
+      writer.forceMergeDeletes();
+      refresh();
+    }
+    writer.commit();
+    writer.deleteUnusedFiles();
   }
 
   void commit() throws IOException {

@@ -18,7 +18,7 @@ final class SignOffsCache {
   /// Two for the statements, which may outlive their story in memory, and two for what is parsed.
   private static final int BYTES_A_WEIGHT = 4;
 
-  private record Kept(long fingerprint, int earlierStatements, SignOffs signOffs, long bytes) {}
+  private record Kept(long fingerprint, long length, SignOffs signOffs, long bytes) {}
 
   private final HeapBudget heapBudget;
   private final Executor later;
@@ -31,24 +31,25 @@ final class SignOffsCache {
   }
 
   SignOffs signOffsIn(String story, Ledger ledger) {
-    int earlier = ledger.otherStatements().size();
-    return ledger.entries().size() + earlier < MANY_ENTRIES
+    return ledger.entries().size() + ledger.otherStatements().size() < MANY_ENTRIES
         ? new SignOffs(story, ledger)
-        : shared(story, ledger, earlier);
+        : shared(story, ledger);
   }
 
-  private synchronized SignOffs shared(String story, Ledger ledger, int earlier) {
+  private synchronized SignOffs shared(String story, Ledger ledger) {
+    // A purge, or one more of an earlier release's statements, leaves the fingerprint as it was.
+    long length =
+        ledger.entries().stream().mapToLong(it -> it.view().length()).sum()
+            + ledger.otherStatements().stream().mapToLong(String::length).sum();
     Kept found = kept.get(story);
-    if (found != null
-        && found.fingerprint == ledger.fingerprint()
-        && found.earlierStatements == earlier) {
+    if (found != null && found.fingerprint == ledger.fingerprint() && found.length == length) {
       return found.signOffs;
     }
     drop(story);
     var signOffs = new SignOffs(story, ledger);
     long bytes = BYTES_A_WEIGHT * ledger.weight();
     if (heapBudget.tryBorrow(bytes)) {
-      kept.put(story, new Kept(ledger.fingerprint(), earlier, signOffs, bytes));
+      kept.put(story, new Kept(ledger.fingerprint(), length, signOffs, bytes));
       if (found == null) {
         later.execute(() -> drop(story));
       }

@@ -27,7 +27,7 @@ public final class SignedTextStore {
   private static final String NAME = "words.";
 
   /// Starts the id of every internal story that holds words.
-  static final String PREFIX = Names.INTERNAL + NAME;
+  public static final String PREFIX = Names.INTERNAL + NAME;
 
   private final StatementStore store;
 
@@ -39,7 +39,7 @@ public final class SignedTextStore {
   /// the parts that are missing.
   public void put(String story, String text) throws InterruptedException, CoreBusyException {
     String id = idOf(story, SignedText.sha256Of(text));
-    SortedMap<Integer, String> saved = partsOf(id);
+    SortedMap<Integer, String> saved = partsIn(store.read(id));
     var missing = new ArrayList<String>();
     for (int part = 0, from = 0; from < text.length(); part++) {
       int to = Math.min(text.length(), from + PART_LENGTH);
@@ -71,11 +71,7 @@ public final class SignedTextStore {
   ///   so waiting would not bring them.
   public String get(String story, String sha256, Draft draft)
       throws InterruptedException, CoreBusyException {
-    var text = new StringBuilder();
-    partsOf(idOf(story, sha256))
-        .values()
-        .forEach(part -> text.append(part, NUMBER_DIGITS, part.length()));
-    String whole = text.toString();
+    String whole = textIn(store.read(idOf(story, sha256)));
     if (SignedText.sha256Of(whole).equals(sha256)) {
       return whole;
     }
@@ -89,11 +85,17 @@ public final class SignedTextStore {
     return found;
   }
 
+  /// As much of a text as these statements of its internal story have.
+  public static String textIn(List<Edit.SignOff> statements) {
+    var text = new StringBuilder();
+    partsIn(statements).values().forEach(part -> text.append(part, NUMBER_DIGITS, part.length()));
+    return text.toString();
+  }
+
   /// Each still starts with its number.
-  private SortedMap<Integer, String> partsOf(String id)
-      throws InterruptedException, CoreBusyException {
+  private static SortedMap<Integer, String> partsIn(List<Edit.SignOff> statements) {
     var parts = new TreeMap<Integer, String>();
-    for (Edit.SignOff edit : store.read(id)) {
+    for (Edit.SignOff edit : statements) {
       parts.put(Integer.parseInt(edit.statement(), 0, NUMBER_DIGITS, 10), edit.statement());
     }
     return parts;

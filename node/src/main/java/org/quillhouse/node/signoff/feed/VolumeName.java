@@ -8,4 +8,8 @@ public record VolumeName(int lane, int number) {
     return new VolumeName(
         parts.length == 1 ? FeedLane.MAIN : Integer.parseInt(parts[1]), Integer.parseInt(parts[0]));
   }
+
+  public static boolean isOne(String story) {
+    return story.startsWith(FeedLog.PREFIX);
+  }
 }

@@ -8,8 +8,10 @@ import java.util.Optional;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.text.ErasedStatement;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.node.ObjectNode;
 
 /// A sign-off as releases up to 0.1.0 stored it. Its id is a hash of this JSON, which must not
 /// change.
@@ -30,7 +32,9 @@ record EarlierRecord(
     SortedMap<String, String> fields,
     String reason,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ExcerptAnchors excerpt,
-    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) @Nullable Instant takenAt) {
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) @Nullable Instant takenAt,
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) @Nullable String formerId,
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) @Nullable String formerKey) {
   /// How far `signedAt` could be from a node's clock.
   static final Duration LEEWAY = Duration.ofMinutes(5);
 
@@ -45,20 +49,38 @@ record EarlierRecord(
     return statement.startsWith("{\"format\":1,");
   }
 
-  static EarlierRecord decode(String json) {
-    return READER.readValue(
-        json.endsWith(WITHDRAWS)
-            ? json.substring(0, json.length() - WITHDRAWS.length()) + TAKEN_AT_EPOCH
-            : json);
+  static EarlierRecord decode(String statement) {
+    return READER.readValue(withoutWithdraws(ErasedStatement.remainsOf(statement)));
+  }
+
+  /// The same record, with the names that were hashes of it spelled out, so that it can be changed.
+  static ObjectNode withFixedNames(String json) {
+    SignOffRecord signOff = decode(json).inTodaysForm();
+    return Json.MAPPER
+        .readValue(withoutWithdraws(json), ObjectNode.class)
+        .put("formerId", signOff.id())
+        .put("formerKey", signOff.key());
+  }
+
+  private static String withoutWithdraws(String json) {
+    return json.endsWith(WITHDRAWS)
+        ? json.substring(0, json.length() - WITHDRAWS.length()) + TAKEN_AT_EPOCH
+        : json;
+  }
+
+  String id() {
+    return formerId != null ? formerId : SignOffRecord.hashOf(this);
   }
 
   /// Where it kept no `takenAt`, this has the earliest that it can have been.
   SignOffRecord inTodaysForm() {
-    String id = SignOffRecord.hashOf(this);
+    String id = id();
     return new SignOffRecord(
         SignOffRecord.UNCLAIMED_FORMAT,
         id,
-        SignOffRecord.keyOf(story, by, signedAt, kind, follows, words, reason),
+        formerKey != null
+            ? formerKey
+            : SignOffRecord.keyOf(story, by, signedAt, kind, follows, words, reason),
         story,
         by,
         signedAt,

@@ -46,9 +46,7 @@ final class EarlierSignOffs {
     for (String statement : new LinkedHashSet<>(statements)) {
       if (EarlierRecord.isSpelledBy(statement)) {
         EarlierRecord attempt = EarlierRecord.decode(statement);
-        attemptsById
-            .computeIfAbsent(SignOffRecord.hashOf(attempt), _ -> new ArrayList<>())
-            .add(attempt);
+        attemptsById.computeIfAbsent(attempt.id(), _ -> new ArrayList<>()).add(attempt);
       } else {
         addVote(statement.split(" ", -1));
       }

@@ -77,6 +77,24 @@ final class ItemHistory {
     return signOff.kind().hasWords() && fateOf(signOff).compareTo(Fate.IN_DOUBT) >= 0;
   }
 
+  Optional<Taken> lastWordsOut() {
+    return all().stream()
+        .filter(it -> it.kind().hasWords() && fateOf(it) == Fate.OUT)
+        .max(Comparator.comparingInt(Taken::revision));
+  }
+
+  Optional<Taken> lastWords() {
+    return all().stream()
+        .filter(it -> it.kind().hasWords())
+        .max(Comparator.comparingInt(Taken::revision));
+  }
+
+  /// The [SignOffRecord#draft] of a hold or a kill of this item, which repeats its headline.
+  @Nullable String draftOr(@Nullable String ifNoWords) {
+    Optional<Taken> words = lastWordsOut().or(this::lastWords);
+    return words.isPresent() ? words.get().signOff().draft() : ifNoWords;
+  }
+
   Collection<Taken> all() {
     return signOffs.values();
   }

@@ -15,6 +15,7 @@ import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Embargoes;
+import org.quillhouse.text.ErasedStatement;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
 
@@ -32,6 +33,9 @@ import tools.jackson.databind.ObjectReader;
 ///   no `signedAt` can change that.
 /// @param rebuild the cluster's latest at that time
 /// @param onlyItem true if it is a first release that must not go out beside another live item
+/// @param draft the story that its words are from, or for a hold or a kill those of its item. It is
+///   null if that is `story`, and in whatever a release before 0.4.0 took.
+/// @param withoutHeadline true if it is a hold or a kill that must not repeat the headline and slug
 public record SignOffRecord(
     int format,
     String id,
@@ -49,7 +53,9 @@ public record SignOffRecord(
     @Nullable ExcerptAnchors excerpt,
     Instant takenAt,
     long rebuild,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean onlyItem) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean onlyItem,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String draft,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean withoutHeadline) {
   public static final int FORMAT = 3;
 
   /// It has the same members, but was pushed with no record of that.
@@ -90,7 +96,7 @@ public record SignOffRecord(
       long rebuild) {
     this(
         format, id, key, story, by, signedAt, kind, follows, origin, revision, words, fields,
-        reason, excerpt, takenAt, rebuild, null);
+        reason, excerpt, takenAt, rebuild, null, null, null);
   }
 
   /// The hash of all that a request means, however it was spelled.
@@ -111,7 +117,8 @@ public record SignOffRecord(
     return SignedText.sha256Of(Json.MAPPER.writeValueAsString(value)).substring(0, ID_DIGITS);
   }
 
-  public static SignOffRecord decode(String json) {
+  public static SignOffRecord decode(String statement) {
+    String json = ErasedStatement.remainsOf(statement);
     if (EarlierRecord.isSpelledBy(json)) {
       return EarlierRecord.decode(json).inTodaysForm();
     }
@@ -127,17 +134,55 @@ public record SignOffRecord(
   }
 
   /// This hold or kill, in the place that the ledger gives it.
-  SignOffRecord placed(@Nullable String after, int number, SortedMap<String, String> labels) {
+  SignOffRecord placed(
+      @Nullable String after,
+      int number,
+      SortedMap<String, String> labels,
+      @Nullable String wordsFrom) {
     return new SignOffRecord(
-        format, id, key, story, by, signedAt, kind, after, origin, number, null, labels, reason,
-        null, takenAt, rebuild);
+        format,
+        id,
+        key,
+        story,
+        by,
+        signedAt,
+        kind,
+        after,
+        origin,
+        number,
+        null,
+        labels,
+        reason,
+        null,
+        takenAt,
+        rebuild,
+        null,
+        wordsFrom,
+        withoutHeadline);
   }
 
   /// This hold or kill again, as a new sign-off.
   SignOffRecord repeated(String newId) {
     return new SignOffRecord(
-        format, newId, newId, story, by, signedAt, kind, id, origin, revision, null, fields, reason,
-        null, takenAt, rebuild);
+        format,
+        newId,
+        newId,
+        story,
+        by,
+        signedAt,
+        kind,
+        id,
+        origin,
+        revision,
+        null,
+        fields,
+        reason,
+        null,
+        takenAt,
+        rebuild,
+        null,
+        draft,
+        withoutHeadline);
   }
 
   /// This hold or kill as a new request, made after the loss that took its verdict.
@@ -158,7 +203,10 @@ public record SignOffRecord(
         reason,
         null,
         takenAt,
-        latestRebuild);
+        latestRebuild,
+        null,
+        draft,
+        withoutHeadline);
   }
 
   /// See [StandInHold].
@@ -180,6 +228,11 @@ public record SignOffRecord(
         null,
         takenAt,
         rebuild);
+  }
+
+  /// The story that it counts as from, with which its words are stored and purged.
+  public String source() {
+    return draft == null ? story : draft;
   }
 
   /// The same for all sign-offs of its item.

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.item.WireEntry.Ended;
@@ -299,6 +300,23 @@ public final class SignOffs {
         .filter(it -> it.excerpt() == null)
         .findFirst()
         .map(it -> WireFingerprint.of(Objects.requireNonNull(it.words()), it.fields()));
+  }
+
+  /// The `uri` of each item that is not killed, and whose last words, signed or out, are such.
+  public List<String> itemsStandingOn(Predicate<SignOffRecord> isSuch) {
+    return items.values().stream()
+        .filter(item -> !item.isKilled())
+        .flatMap(item -> Stream.concat(item.lastWordsOut().stream(), item.lastWords().stream()))
+        .map(Taken::signOff)
+        .filter(isSuch)
+        .map(SignOffRecord::uri)
+        .distinct()
+        .toList();
+  }
+
+  /// The [SignOffRecord#draft] of a hold or a kill of the item that this first release began.
+  public @Nullable String draftOfStop(String item, @Nullable String ifNoWords) {
+    return history(item).draftOr(ifNoWords);
   }
 
   /// The words that were kept in after a loss, in items that no editor has seen to since.

@@ -2,10 +2,10 @@ package org.quillhouse.node.signoff.item;
 
 import java.time.Instant;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -231,7 +231,8 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
         filed.placed(
             item.latest().map(Taken::id).orElse(filed.follows()),
             Math.max(filed.revision(), nextRevisionIn(item)),
-            labelsOf(item));
+            labelsOf(item, filed),
+            item.draftOr(filed.draft()));
     return Taken.of(
         stop, isHeard ? Fate.OUT : Fate.KEPT_IN, idsOf(ends), idsOf(waiting), idsOf(tooLate));
   }
@@ -256,13 +257,13 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
   }
 
   /// A hold or a kill goes out at once, so it names its item only by words that are out.
-  private static SortedMap<String, String> labelsOf(ItemHistory item) {
+  private static SortedMap<String, String> labelsOf(ItemHistory item, SignOffRecord stop) {
     var labels = new TreeMap<String, String>();
-    item.all().stream()
-        .filter(it -> it.kind().hasWords() && item.fateOf(it) == Fate.OUT)
-        .max(Comparator.comparingInt(Taken::revision))
-        .ifPresent(it -> labels.putAll(it.signOff().fields()));
+    item.lastWordsOut().ifPresent(it -> labels.putAll(it.signOff().fields()));
     labels.keySet().retainAll(LABELS);
+    if (Boolean.TRUE.equals(stop.withoutHeadline())) {
+      labels.keySet().removeAll(Set.of("slug", "headline"));
+    }
     return labels;
   }
 

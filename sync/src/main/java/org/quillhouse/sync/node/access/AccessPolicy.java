@@ -22,6 +22,9 @@ public record AccessPolicy(Archivings archivings) {
     /// Whether this is a successor that `archive` has not yet completed.
     boolean isUnfinished(String story);
 
+    /// Whether the story's edits have been erased for good.
+    boolean isPurged(String story);
+
     /// The stories of this line that have been open, latest first. The first that has an access
     /// list governs them all.
     List<String> lineOf(String story);
@@ -34,6 +37,9 @@ public record AccessPolicy(Archivings archivings) {
   public record NeedsRole(UserRole role) implements Decision {}
 
   public record Archived(String successor) implements Decision {}
+
+  /// Its edits are gone, also for admins.
+  public record Purged() implements Decision {}
 
   /// Not now: the story is about to be archived, or is an unfinished successor.
   public record Frozen() implements Decision {}
@@ -96,6 +102,9 @@ public record AccessPolicy(Archivings archivings) {
 
   private Decision byArchiving(Authenticator.Pass user, UserAction action, String story) {
     Decision ofDraft = isUnfinishedFor(user, story) ? new Frozen() : ALLOWED;
+    if (action == UserAction.READ && archivings.isPurged(story)) {
+      ofDraft = new Purged();
+    }
     return switch (action) {
       // A line's sign-offs outlive its stories. An annotation is an EDIT as well.
       case READ_WIRE, BROWSE, LOCATE, ANNOTATE_AS_EDITOR, SIGN_OFF, READ_OFF_THE_WIRE, ADMINISTER ->

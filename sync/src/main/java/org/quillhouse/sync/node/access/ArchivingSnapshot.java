@@ -15,10 +15,11 @@ public record ArchivingSnapshot(
     Map<String, String> successors,
     Set<String> frozen,
     Set<String> unfinished,
+    Set<String> purged,
     Map<String, List<String>> lines)
     implements AccessPolicy.Archivings {
   public static final ArchivingSnapshot NONE =
-      new ArchivingSnapshot(Map.of(), Set.of(), Set.of(), Map.of());
+      new ArchivingSnapshot(Map.of(), Set.of(), Set.of(), Set.of(), Map.of());
 
   /// The stories that no list or search may have.
   public Set<String> unlisted() {
@@ -40,6 +41,11 @@ public record ArchivingSnapshot(
   @Override
   public boolean isUnfinished(String story) {
     return unfinished.contains(story);
+  }
+
+  @Override
+  public boolean isPurged(String story) {
+    return purged.contains(story);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
@@ -31,6 +33,7 @@ import org.quillhouse.text.edit.Author;
 /// s position story 0 SECTION index  its edits, as batches in an order in which they apply
 /// x position story 0 time           edits that were set aside (R5), kept for an operator to read
 /// u time key                        the entries of a story that did not load (R4), likewise
+/// p story                           no file of this node has the words of that purged story
 /// r                                 the last rebuild of shards, kept by the process around the node
 /// ```
 ///
@@ -336,6 +339,46 @@ public final class DiskLayout {
 
   public static byte[] setAside(String story, long epochMillis) {
     return keyOf('x', story, Long.BYTES).putLong(epochMillis).array();
+  }
+
+  /// The story of a key that has some of its contents: stored, set aside or moved aside.
+  public static Optional<String> storyIn(byte[] key) {
+    if (key[0] != 's' && key[0] != 'x' && key[0] != 'u') {
+      return Optional.empty();
+    }
+    int from = storyKeyAt(key) + POSITION_BYTES;
+    int to = from;
+    while (key[to] != 0) {
+      to++;
+    }
+    return Optional.of(new String(key, from, to - from, UTF_8));
+  }
+
+  /// Whether [#storyIn] may give an internal story, or one at any of these positions. It allocates
+  /// nothing.
+  public static boolean mayBeInternalOrAt(byte[] key, BitSet positions) {
+    return key[0] == 's'
+        ? key[POSITION_BYTES] == Names.INTERNAL.charAt(0)
+            || positions.get((key[1] & 0xff) << 8 | (key[2] & 0xff))
+        : key[0] == 'x' || key[0] == 'u';
+  }
+
+  /// Whether the value of a key that has a [#storyIn] it is a batch.
+  public static boolean isBatch(byte[] key) {
+    return key[0] == 'x' || holdsEdits(key);
+  }
+
+  /// Of all the entries that were set aside or moved aside.
+  public static List<byte[]> asidePrefixes() {
+    return List.of(new byte[] {'u'}, new byte[] {'x'});
+  }
+
+  public static byte[] purgedKey(String story) {
+    return join(new byte[] {'p'}, story);
+  }
+
+  private static int storyKeyAt(byte[] key) {
+    return key[0] == 'u' ? 1 + Long.BYTES : 0;
   }
 
   public static byte[] bucketPrefix(int shard, int bucket) {

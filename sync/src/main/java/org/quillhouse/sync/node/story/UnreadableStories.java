@@ -84,6 +84,15 @@ public final class UnreadableStories {
     return stories.containsKey(story);
   }
 
+  /// For a story that is about to be erased. False while it is being moved aside.
+  boolean tryToForget(String story) {
+    if (beingMoved.contains(story)) {
+      return false;
+    }
+    stories.remove(story);
+    return true;
+  }
+
   void add(String story, String reason) {
     LOG.log(
         Level.ERROR,

@@ -16,7 +16,11 @@ final class AccessPolicyTest {
   private final AccessPolicy policy =
       new AccessPolicy(
           new ArchivingSnapshot(
-              Map.of("archived", "open"), Set.of("archived", "frozen"), Set.of(), Map.of()));
+              Map.of("archived", "open"),
+              Set.of("archived", "frozen"),
+              Set.of(),
+              Set.of(),
+              Map.of()));
 
   @ParameterizedTest(name = "{0} asks to {1} a story that is {2}: {3}")
   @CsvSource({

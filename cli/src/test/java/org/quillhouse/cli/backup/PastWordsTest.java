@@ -1,0 +1,85 @@
+package org.quillhouse.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
+
+final class PastWordsTest {
+  private static final Author ANA = new Author("ana", 1);
+  private static final Author BEN = new Author("ben", 2);
+
+  private final Replica story = new Replica();
+
+  @ParameterizedTest(name = "one key in {0} is a colleague''s, and keys are {1} s apart")
+  @CsvSource({"1000000, 0", "3, 11"})
+  void itFindsAllThatAnyPastTextHad(int share, int seconds) {
+    for (int seed = 0; seed < 100; seed++) {
+      var random = new Random(seed);
+      var replica = new Replica();
+      var texts = new ArrayList<String>();
+      for (int key = 0; key < 40; key++) {
+        Author author = random.nextInt(share) == 0 ? BEN : ANA;
+        int at = random.nextInt(replica.length() + 1);
+        if (at < replica.length() && random.nextInt(3) == 0) {
+          replica.delete(
+              author,
+              at,
+              Math.min(replica.length(), at + 1 + random.nextInt(2)),
+              (long) key * seconds);
+        } else {
+          replica.insert(
+              author, at, Character.toString('a' + random.nextInt(4)), (long) key * seconds);
+        }
+        texts.add(replica.text());
+      }
+      var entry = new BackupEntry("story", BackupEntry.batchesOf(replica.history()));
+      for (String text : texts) {
+        for (int at = 0; at + 4 <= text.length(); at++) {
+          String words = text.substring(at, at + 4);
+          assertThat(new PastWords(words).storiesIn(entry))
+              .as("seed %d, %s", seed, words)
+              .containsExactly("story");
+        }
+      }
+    }
+  }
+
+  @Test
+  void aNameIsFoundThoughItWasMistypedSplitAndThenDeleted() {
+    story.insert(ANA, 0, "Witness Jhn Smith spoke.", 0);
+    story.insert(BEN, 9, "o", 1);
+    story.insert(ANA, 12, " Q.", 2);
+    story.delete(BEN, 0, story.length(), 3);
+
+    assertThat(isFound("john  SMITH")).isTrue();
+    assertThat(isFound("Jhn Q.")).isFalse();
+    assertThat(isFound("Witness spoke")).isFalse();
+  }
+
+  @Test
+  void soItIsInAHeadlineAFieldOrACommentAndWithItsAccentInEitherForm() {
+    story.insert(ANA, Section.HEADLINE, 0, "Zoe\u0308\u00a0Adams", 0);
+    story.setField(ANA, "slug", "brown-case", 0);
+    story.setField(ANA, "slug", "", 0);
+    story.apply(new Edit.Annotation(BEN, 0, null, false, "{\"text\":\"Call \\\"Red\\\" Clark\"}"));
+
+    assertThat(List.of("Zoë Adams", "brown", "\"Red\" Clark")).allMatch(this::isFound);
+    assertThat(isFound("Adams Zoë")).isFalse();
+  }
+
+  private boolean isFound(String words) {
+    return !new PastWords(words)
+        .storiesIn(new BackupEntry("story", BackupEntry.batchesOf(story.history())))
+        .isEmpty();
+  }
+}

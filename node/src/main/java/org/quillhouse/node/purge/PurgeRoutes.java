@@ -1,0 +1,167 @@
+package org.quillhouse.node.purge;
+
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.access.AuditEntry;
+import org.quillhouse.node.access.AuditRoutes;
+import org.quillhouse.node.archive.ArchivedStories;
+import org.quillhouse.node.archive.Purges;
+import org.quillhouse.node.http.ApiRequest;
+import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.Feature;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.ledger.StatementStore;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.orders.AdminWriteQuorum;
+import org.quillhouse.node.signoff.SignOffRoutes;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.node.access.UserAction;
+
+/// What `quillhouse purge` and the follower ask of a node.
+///
+/// @param keptStores names the damaged stores that this node has set aside, or is empty
+public record PurgeRoutes(
+    ArchivedStories archived,
+    AdminWriteQuorum quorum,
+    SignOffRoutes signOffs,
+    StatementStore statements,
+    PurgeSweeper sweeper,
+    Supplier<String> keptStores,
+    InstantSource clock)
+    implements Feature {
+  /// Takes an [Order], and gives its [Plan].
+  public static final String PATH = "/api/purge";
+
+  /// Takes a [Subject], and gives the [Plan] or the reason against it. It changes nothing.
+  public static final String PLAN = PATH + "/plan";
+
+  /// Takes a [Subject], and gives this node's [Progress].
+  public static final String PROGRESS = PATH + "/progress";
+
+  /// Takes a [Subject] whose words the follower's folder no longer has.
+  public static final String FOLLOWED = PATH + "/followed";
+
+  private static final int MOST_NAMED = 10;
+
+  public record Subject(String story) {}
+
+  /// @param audit the lines of the story's audit that come from its edits
+  public record Order(String story, List<AuditEntry> audit) {}
+
+  /// @param origin the first story of its line
+  /// @param successor the story that people now write in
+  public record Plan(String origin, String successor, boolean isOrdered) {}
+
+  /// @param obstacle what this node still has to do or needs, or nothing once its files are clean
+  public record Progress(String obstacle, boolean isErasing, boolean isFollowed) {}
+
+  @Override
+  public List<Route> routes() {
+    return List.of(
+        Route.post(PATH, UserAction.ADMINISTER, this::purge),
+        Route.query(PLAN, UserAction.ADMINISTER, it -> ApiResponse.json(planFor(subjectOf(it)))),
+        Route.query(
+            PROGRESS, UserAction.ADMINISTER, it -> ApiResponse.json(progressOf(subjectOf(it)))),
+        Route.post(FOLLOWED, UserAction.ADMINISTER, this::noteFollowed));
+  }
+
+  private ApiResponse purge(ApiRequest request) throws InterruptedException, CoreBusyException {
+    Order order = request.json(Order.class);
+    String story = checked(order.story());
+    if (order.audit() == null || !order.audit().stream().allMatch(PurgeRoutes::isWhole)) {
+      throw HttpProblem.badRequest("`audit` is a list of whole lines.");
+    }
+    Plan plan = planFor(story);
+    if (!plan.isOrdered()) {
+      var audit = new ArrayList<>(order.audit());
+      audit.add(new AuditEntry(clock.instant(), request.user(), "purge", ""));
+      AuditRoutes.keep(statements, story, audit);
+    }
+    quorum.spreadInReach(Purges.order(story, plan.origin()));
+    return ApiResponse.json(plan);
+  }
+
+  /// Nobody can sign an archived story's words, so what this finds stays true.
+  private Plan planFor(String story) throws InterruptedException, CoreBusyException {
+    // Each node confirms an order with all the orders that it has.
+    quorum.spreadInReach(Map.of());
+    var plan =
+        new Plan(archived.originOf(story), archived.latestOf(story), archived.isPurged(story));
+    if (plan.isOrdered()) {
+      return plan;
+    }
+    if (archived.find(story).isEmpty()) {
+      throw new HttpProblem(
+          409, story + " is not archived. Take the words out of its text, and archive it first.");
+    }
+    if (archived.isUnfinished(plan.successor())) {
+      throw new HttpProblem(
+          409, "The archiving of " + story + " has not ended. Run `archive` again first.");
+    }
+    List<String> standing = signOffs.itemsStandingOn(story);
+    if (!standing.isEmpty()) {
+      throw new HttpProblem(
+          409,
+          "Items of %s still stand. Kill each, or correct it from %s: %s%s"
+              .formatted(
+                  story,
+                  plan.successor(),
+                  String.join(", ", standing.subList(0, Math.min(MOST_NAMED, standing.size()))),
+                  standing.size() > MOST_NAMED ? " and more" : ""));
+    }
+    return plan;
+  }
+
+  private Progress progressOf(String story) {
+    boolean isErasing =
+        archived.isPurged(story) && !sweeper.hasSwept(story) && sweeper.trouble().isEmpty();
+    return new Progress(obstacleTo(story), isErasing, archived.purges().isFollowed(story));
+  }
+
+  private String obstacleTo(String story) {
+    if (!archived.isPurged(story)) {
+      return "it has not heard of the purge";
+    } else if (!sweeper.hasSwept(story)) {
+      return sweeper.trouble().isEmpty()
+          ? "it is still erasing"
+          : "it cannot erase: " + sweeper.trouble();
+    }
+    String kept = keptStores.get();
+    return kept.isEmpty() ? "" : kept + ", which you must delete";
+  }
+
+  private ApiResponse noteFollowed(ApiRequest request)
+      throws InterruptedException, CoreBusyException {
+    String story = subjectOf(request);
+    quorum.spreadInReach(Map.of());
+    if (!archived.isPurged(story)) {
+      throw new HttpProblem(409, story + " is not purged.");
+    }
+    quorum.spreadInReach(Purges.orderOnceFollowed(story));
+    return ApiResponse.json(progressOf(story));
+  }
+
+  private static String subjectOf(ApiRequest request) {
+    return checked(request.json(Subject.class).story());
+  }
+
+  private static String checked(@Nullable String story) {
+    if (story == null || !Names.isValid(story)) {
+      throw HttpProblem.badRequest("An id is " + Names.RULE + ".");
+    }
+    return story;
+  }
+
+  private static boolean isWhole(@Nullable AuditEntry line) {
+    return line != null
+        && line.at() != null
+        && line.detail() != null
+        && line.user() != null
+        && line.action() != null;
+  }
+}
