@@ -75,6 +75,8 @@ final class Examples {
           List.of(
               new Placement.Home("a", 1), new Placement.Home("b", 1), new Placement.Home("c", 2));
       return new Placement(++values, 2, homes, "d");
+    } else if (type.isSealed()) {
+      return construct((Class<?>) pick(recordsOf(type).toArray()));
     } else if (type.isRecord()) {
       return construct(type);
     }

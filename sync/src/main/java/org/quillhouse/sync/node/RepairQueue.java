@@ -8,24 +8,17 @@ import java.util.function.Consumer;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
-import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.story.HostedStory;
 import org.quillhouse.sync.node.story.StoryCache;
 
-/// Copies stories from peers for `AntiEntropy`, a bounded number at a time for the whole node. What
-/// a complete home has missed goes ahead of a shard that is copied whole. A story that somebody
-/// opens does not come through here, and so does not wait.
+/// Loads stories for `AntiEntropy`, a bounded number at a time for the whole node, and has each
+/// catch up with a peer over its subscription. That is only for what bytes cannot settle: a story
+/// that is in use, a dispute, or a pledge. A story that somebody opens does not come through here,
+/// and so does not wait.
 final class RepairQueue {
   /// Copies must match within five seconds. Each story is handed between threads about a dozen
   /// times, which is slow on a busy machine unless many stories go together.
   private static final int STORIES_AT_ONCE = 256;
-
-  /// So many whole stories go together however big they are. If more are asked for than fit, their
-  /// sources keep starting to read them, and giving up for want of room.
-  private static final int BIG_STORIES_AT_ONCE = 12;
-
-  /// About how many of the latest copies decide [#typicalBytes].
-  private static final int RECENT_COPIES = 8;
 
   private static final int LONG_QUEUE = 32;
 
@@ -52,61 +45,36 @@ final class RepairQueue {
 
   private final NodeContext context;
   private final StoryCache stories;
-  private final long roomBytes;
-  private final Queue<Job> missed = new ArrayDeque<>();
-  private final Queue<Job> whole = new ArrayDeque<>();
+  private final Queue<Job> queue = new ArrayDeque<>();
   private final CoalescingTimer starting;
   private int underWay;
 
-  /// A moving average of the stories copied. A listing gives no sizes, so it starts by assuming big
-  /// ones.
-  private long typicalBytes;
-
-  RepairQueue(NodeContext context, StoryCache stories, HeapBudget heapBudget) {
-    this.roomBytes = heapBudget.copyingBytes();
-    this.typicalBytes = roomBytes / BIG_STORIES_AT_ONCE;
+  RepairQueue(NodeContext context, StoryCache stories) {
     this.context = context;
     this.stories = stories;
     this.starting = new CoalescingTimer(context.clock(), this::startMore);
   }
 
   int backlog() {
-    return missed.size() + whole.size() + underWay;
+    return queue.size() + underWay;
   }
 
-  /// Whether more stories would only wait. Whole ones that may be big are not queued ahead: each
-  /// source would list them, and every node would load them again for the second copy.
-  boolean isBehind(boolean complete) {
-    return missed.size() + whole.size() > LONG_QUEUE
-        || (!complete && storiesThatFit() < LONG_QUEUE);
+  /// Whether more stories would only wait.
+  boolean isBehind() {
+    return queue.size() > LONG_QUEUE;
   }
 
   /// Tells `done` whether this node's disk now has all that `peer` has of the stories.
-  void copy(
-      List<String> ids,
-      String peer,
-      boolean complete,
-      BooleanSupplier isWanted,
-      Consumer<Boolean> done) {
-    add(
-        ids,
-        (story, then) -> story.copyFrom(peer, then),
-        complete ? missed : whole,
-        isWanted,
-        done);
+  void copy(List<String> ids, String peer, BooleanSupplier isWanted, Consumer<Boolean> done) {
+    add(ids, (story, then) -> story.copyFrom(peer, then), isWanted, done);
   }
 
   /// Tells `done` whether each of the stories could do [HostedStory#recordSaved].
   void recordSaved(List<String> ids, Consumer<Boolean> done) {
-    add(ids, (story, then) -> then.accept(story.recordSaved()), missed, () -> true, done);
+    add(ids, (story, then) -> then.accept(story.recordSaved()), () -> true, done);
   }
 
-  private void add(
-      List<String> ids,
-      Work work,
-      Queue<Job> queue,
-      BooleanSupplier isWanted,
-      Consumer<Boolean> done) {
+  private void add(List<String> ids, Work work, BooleanSupplier isWanted, Consumer<Boolean> done) {
     if (ids.isEmpty()) {
       done.accept(true);
       return;
@@ -116,21 +84,9 @@ final class RepairQueue {
     starting.runSoon();
   }
 
-  private boolean mayStartOne() {
-    if (!missed.isEmpty()) {
-      return underWay < STORIES_AT_ONCE;
-    }
-    return !whole.isEmpty()
-        && underWay < Math.clamp(storiesThatFit(), BIG_STORIES_AT_ONCE, STORIES_AT_ONCE);
-  }
-
-  private long storiesThatFit() {
-    return roomBytes / Math.max(1, typicalBytes);
-  }
-
   private void startMore() {
-    while (mayStartOne()) {
-      Job job = (missed.isEmpty() ? whole : missed).remove();
+    while (!queue.isEmpty() && underWay < STORIES_AT_ONCE) {
+      Job job = queue.remove();
       underWay++;
       whileWanted(
           job,
@@ -143,14 +99,7 @@ final class RepairQueue {
   }
 
   private void copy(Job job, HostedStory story) {
-    whileWanted(job, () -> job.request().work.start(story, ok -> onCopyEnded(job, story, ok)));
-  }
-
-  private void onCopyEnded(Job job, HostedStory story, boolean copied) {
-    if (copied) {
-      typicalBytes += (story.usedBytes() - typicalBytes) / RECENT_COPIES;
-    }
-    finish(job, copied);
+    whileWanted(job, () -> job.request().work.start(story, ok -> finish(job, ok)));
   }
 
   private void whileWanted(Job job, Runnable step) {

@@ -47,15 +47,22 @@ public sealed interface ClusterReply extends Reply.ToNode {
   /// How one shard stands.
   ///
   /// @param buckets the digest of each bucket, or none if the whole shard matches the asker's
-  /// @param quietStories about how many could be sent in a [Range]
+  /// @param stories how many the disk has
   record Summary(
-      int shard, long placement, Completeness completeness, List<Long> buckets, int quietStories) {}
+      int shard, long placement, Completeness completeness, List<Long> buckets, int stories) {}
 
-  /// Answers the [ClusterRequest.FetchRange] with this `id`. It claims only that the edits are
-  /// saved.
+  /// Answers the [ClusterRequest.FetchRange] with this `id`. If stories were named, it has the
+  /// first few of those.
   ///
-  /// @param last the story after which the next range begins, or nothing if the shard has ended
-  record Range(int id, Optional<String> last, List<PackedStory> stories) implements ClusterReply {}
+  /// @param completeness what the sender claimed under `placement` while it read them
+  /// @param last the story after which the next range of the shard begins, if there is one
+  record Range(
+      int id,
+      long placement,
+      Completeness completeness,
+      Optional<String> last,
+      List<StoredStory> stories)
+      implements ClusterReply {}
 
   /// Answers a [ClusterRequest.ListBucket] with the digest of each story in the bucket (R12).
   record Listing(int shard, int bucket, List<StoryDigest> stories) implements ClusterReply {}

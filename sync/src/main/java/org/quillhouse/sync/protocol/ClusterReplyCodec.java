@@ -84,11 +84,13 @@ final class ClusterReplyCodec {
         out.writeVarint(bucket);
         writeList(out, stories, ClusterReplyCodec::writeStoryDigest);
       }
-      case Range(int id, var last, var stories) -> {
+      case Range(int id, long placement, var completeness, var last, var stories) -> {
         begin(out, RANGE, id);
+        out.writeLong(placement);
+        out.writeVarint(completeness.ordinal());
         out.writeBoolean(last.isPresent());
         last.ifPresent(out::writeString);
-        out.resize(out.capacity() + stories.stream().mapToInt(PackedStory::sizeBytes).sum());
+        out.resize(out.capacity() + (int) stories.stream().mapToLong(StoredStory::sizeBytes).sum());
         writeList(out, stories, (_, story) -> story.write(out));
       }
       case StoryLoads(String story) -> {
@@ -145,8 +147,10 @@ final class ClusterReplyCodec {
       case RANGE ->
           new Range(
               in.readInt(),
+              in.readLong(),
+              readEnum(in, Completeness.values()),
               in.readBoolean() ? Optional.of(in.readString()) : Optional.empty(),
-              readList(in, PackedStory::read));
+              readList(in, StoredStory::read));
       case MOVED -> new Moved(readList(in, ValueCodecs::readPlacement));
       case REGISTERED ->
           new Registered(
@@ -170,7 +174,7 @@ final class ClusterReplyCodec {
     out.writeLong(summary.placement());
     out.writeVarint(summary.completeness().ordinal());
     writeList(out, summary.buckets(), ByteWriter::writeLong);
-    out.writeVarint(summary.quietStories());
+    out.writeVarint(summary.stories());
   }
 
   private static Summary readSummary(ByteReader in) {

@@ -46,9 +46,17 @@ public sealed interface ClusterRequest extends Request.FromNode {
   /// Asks for a [ClusterReply.Range]. It goes on a connection of its own, which has no [Greet].
   ///
   /// @param incarnation of the node that it is meant for. Any other hangs up.
-  /// @param after the story that the range follows, or empty for the start of the shard
-  record FetchRange(int id, long incarnation, int shard, String after, int maxBytes)
+  record FetchRange(int id, long incarnation, int shard, Wanted wanted, int maxBytes)
       implements ClusterRequest {}
+
+  /// Which of a shard's stories a [FetchRange] is for.
+  sealed interface Wanted {
+    /// Those that follow `story` on the disk, or all if that is empty.
+    record After(String story) implements Wanted {}
+
+    /// @param fromPlace the [StoredStory.Part#place] at which to begin in the first of them
+    record Named(List<String> stories, long fromPlace) implements Wanted {}
+  }
 
   /// Asks an old home to record that the newest may reach `stage`, and to say
   /// [ClusterReply.Registered]. With `JOINED` it only asks what has been recorded.

@@ -19,6 +19,7 @@ import org.quillhouse.sync.protocol.ClusterRequest.Register;
 import org.quillhouse.sync.protocol.ClusterRequest.ShardDigest;
 import org.quillhouse.sync.protocol.ClusterRequest.TellClocks;
 import org.quillhouse.sync.protocol.ClusterRequest.TellSignedOff;
+import org.quillhouse.sync.protocol.ClusterRequest.Wanted;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.codec.MalformedException;
@@ -75,11 +76,11 @@ final class ClusterRequestCodec {
         begin(out, LIST_BUCKET, shard);
         out.writeVarint(bucket);
       }
-      case FetchRange(int id, long incarnation, int shard, String after, int maxBytes) -> {
+      case FetchRange(int id, long incarnation, int shard, Wanted wanted, int maxBytes) -> {
         begin(out, FETCH_RANGE, id);
         out.writeVarint(incarnation);
         out.writeVarint(shard);
-        out.writeString(after);
+        writeWanted(out, wanted);
         out.writeVarint(maxBytes);
       }
       case Register(int shard, long placement, var stage) -> {
@@ -104,6 +105,17 @@ final class ClusterRequestCodec {
     }
   }
 
+  private static void writeWanted(ByteWriter out, Wanted wanted) {
+    out.writeBoolean(wanted instanceof Wanted.Named);
+    switch (wanted) {
+      case Wanted.After(String story) -> out.writeString(story);
+      case Wanted.Named(var stories, long fromPlace) -> {
+        writeList(out, stories, ByteWriter::writeString);
+        out.writeVarint(fromPlace);
+      }
+    }
+  }
+
   static ClusterRequest read(int tag, ByteReader in) {
     return switch (tag) {
       case GREET ->
@@ -123,7 +135,9 @@ final class ClusterRequestCodec {
               in.readInt(),
               in.readVarint(),
               readShard(in),
-              in.readString(),
+              in.readBoolean()
+                  ? new Wanted.Named(readList(in, ByteReader::readString), in.readVarint())
+                  : new Wanted.After(in.readString()),
               ValueCodecs.readBelow(in, Protocol.MAX_RANGE_BYTES + 1));
       case REGISTER ->
           new Register(

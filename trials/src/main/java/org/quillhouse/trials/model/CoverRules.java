@@ -58,6 +58,7 @@ final class CoverRules {
             next.nodes[copier].inSync = false;
             next.nodes[copier].caughtUpWith = 0;
             next.reboots.abandonCover();
+            next.noted = next.noted.without(copier);
           });
     }
   }

@@ -94,6 +94,8 @@ final class ModelState {
 
   final RebootState reboots;
 
+  NotedDigest noted;
+
   ModelState(long packedNodes, long packedRest, long packedReboots) {
     var in = new BitPacker(packedNodes);
     for (int node = A; node <= D; node++) {
@@ -131,6 +133,7 @@ final class ModelState {
       node.covered = in.takeFlag();
     }
     reboots = new RebootState(in);
+    noted = NotedDigest.unpack(in);
   }
 
   /// A new cluster, whose three homes are in sync.
@@ -180,6 +183,7 @@ final class ModelState {
     }
     reboots.isVoteOfBStale &= contains(guestVotes, B);
     reboots.packInto(out);
+    (nodes[noted.home()].isCopying() ? noted : NotedDigest.NONE).packInto(out);
     return out.word();
   }
 

@@ -101,6 +101,7 @@ final class ProtocolModel {
   private final Scenario scenario;
   private final WitnessRules witnesses;
   private final CoverRules covers;
+  private final EqualDigestRules digests;
   private final int lastNode;
   private final int lastContent;
 
@@ -108,6 +109,7 @@ final class ProtocolModel {
     this.scenario = scenario;
     witnesses = new WitnessRules(scenario, this);
     covers = new CoverRules(scenario, this, witnesses);
+    digests = new EqualDigestRules(scenario, this, witnesses);
     lastNode = scenario.has(MOVE) ? D : C;
     lastContent = scenario.has(FORGER) ? Y : X;
   }
@@ -161,6 +163,7 @@ final class ProtocolModel {
               && (state.isHome(peer) || isReplaced(state, peer))) {
             follow(state, node, peer, steps);
             catchUp(state, node, peer, steps);
+            digests.rememberDigest(state, node, peer, steps);
           }
         }
         takeForwardedOffer(state, node, steps);
@@ -413,7 +416,7 @@ final class ProtocolModel {
   }
 
   /// Whether `peer` is a source of `home` that has all that its slot has voted for.
-  private boolean isIntactSource(ModelState state, int home, int peer) {
+  boolean isIntactSource(ModelState state, int home, int peer) {
     ModelNode self = state.nodes[home];
     ModelNode other = state.nodes[peer];
     return peer != home
@@ -667,13 +670,13 @@ final class ProtocolModel {
             || self.knowsSaved
             || (self.pledged && self.content == other.content)
             || scenario.has(FORGET_PLEDGES);
+    boolean isByDigests = !(hasSteps && hasPledge) && digests.areEqual(state, home, peer);
     if (!self.inSync
         && mayCopyFrom(state, home, peer)
         && isGoodEnough
         && hasOriginalMet(state, home, peer)
         && (self.isSource() || witnesses.mayConfirmStart(state, home, peer))
-        && hasSteps
-        && hasPledge) {
+        && ((hasSteps && hasPledge) || isByDigests)) {
       if (witnesses.isCleared(state, home) && witnesses.mayBeTheOnlySource(state, home, peer)) {
         steps.automatic(
             "%s is cleared, has caught up with %s alone, and is IN SYNC",
@@ -681,6 +684,9 @@ final class ProtocolModel {
             peer,
             next -> {
               hearOfStart(next, home, peer);
+              if (isByDigests) {
+                digests.onCaughtUp(next, home);
+              }
               forgetRecord(next, home);
               if (scenario.has(RECORDS)) {
                 WitnessRules.dropUnverifiedProof(next, home);
@@ -691,10 +697,13 @@ final class ProtocolModel {
             });
       }
       steps.automatic(
-          "%s has caught up with %s",
+          isByDigests ? "%s has caught up with %s, by digests alone" : "%s has caught up with %s",
           home,
           peer,
           next -> {
+            if (isByDigests) {
+              digests.onCaughtUp(next, home);
+            }
             if (home == D && next.staleAtD && passesOnRestart(next, peer)) {
               next.nodes[D].caughtUpWith &= ~setOf(next.victim);
               next.staleAtD = false;
@@ -1008,7 +1017,7 @@ final class ProtocolModel {
 
   /// The original and another node catch up only once they have met, and it is a source only once
   /// it has met another home.
-  private boolean hasOriginalMet(ModelState state, int home, int peer) {
+  boolean hasOriginalMet(ModelState state, int home, int peer) {
     if (!state.isOriginalBack) {
       return true;
     } else if (peer == state.victim) {
@@ -1107,6 +1116,7 @@ final class ProtocolModel {
             self.placement = placement;
             self.covered = false;
             next.reboots.abandonCover();
+            next.noted = next.noted.without(node);
             self.caughtUpWith = 0;
             self.inSync &= next.isHome(node) || scenario.has(MIX_PLACEMENTS);
           });
@@ -1162,6 +1172,7 @@ final class ProtocolModel {
   /// After a mere restart the guest may keep the node's vote for ever, which only allows more.
   private void onStart(ModelState state, int node, boolean isCopying) {
     RebootState reboots = state.reboots;
+    state.noted = state.noted.without(node);
     if (contains(reboots.askedForCover, node)) {
       reboots.abandonCover();
     }

@@ -48,6 +48,8 @@ record Scenario(Set<Feature> features) {
     NEW_WITNESSES,
     /// A home that is copying gets itself covered (R19).
     COVER,
+    /// A home that is copying skips a story of which all three homes have had one digest (R12).
+    EQUAL_DIGESTS,
     /// A goes back to any earlier state of its disk, which looks like a reboot.
     SNAPSHOT_A,
     /// The same for the home that a move replaces.
@@ -157,7 +159,13 @@ record Scenario(Set<Feature> features) {
     /// They compare before they have heard that the copying home has started again (R19).
     COVER_BEFORE_THE_NEWS,
     /// A home is covered with pledges that it has from before it began to copy (R19).
-    COVER_STALE_PLEDGES
+    COVER_STALE_PLEDGES,
+    /// With `EQUAL_DIGESTS`: the third home's digest is not compared (R12).
+    TWO_EQUAL_DIGESTS,
+    /// With `EQUAL_DIGESTS`: equal digests count though they include a quarantine (R12).
+    EQUAL_IN_QUARANTINE,
+    /// With `EQUAL_DIGESTS`: the third home's digest counts though it is no source (R12).
+    ANY_THIRD_DIGEST
   }
 
   static Scenario of(Feature first, Feature... more) {

@@ -77,8 +77,11 @@ class BackupTest {
       assertThat(typed).startsWith(live);
       fresh
           .nodes()
-          .forEach(
-              it -> assertThat(fresh.metric(it, "quillhouse_stories_repaired_total")).isZero());
+          .forEach(it ->
+              assertThat(
+                      fresh.metric(it, "quillhouse_stories_repaired_total")
+                          + fresh.metric(it, "quillhouse_range_stories_total"))
+                  .isZero());
 
       users.startLaptop("ana", node, "verdict");
       users.startLaptop("ben", node, "live");

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.trials.KnownBug;
@@ -263,12 +265,35 @@ class BigStoriesTest {
   }
 
   @Test
-  @KnownBug("beside one that is too large")
   void aStoryThatNoNodeCanLoadKeepsNoDiskFromBeingRefilled() {
     int[] letters = new SplittableRandom(1).ints(TEXT.length(), 'a', 'z').toArray();
     assertThat(readBesideABigStoryAfterARefill(4 << 20, new String(letters, 0, letters.length)))
         .as("a read of a story beside one that is too large")
         .isInstanceOf(ReadResult.Found.class);
+  }
+
+  /// The emptied node then has the story in memory, where no other home can send it anything.
+  @Test
+  void aStoryThatNoNodeCanLoadIsCopiedThoughALaptopKeepsTryingToOpenIt() {
+    var cluster = new UncheckedCluster(3, 64 << 20);
+    OpenStory big = cluster.laptop("ana", cluster.servers.getLast(), true).open("live");
+    for (int paste = 0; paste < 8; paste++) {
+      big.insert(0, TEXT);
+      cluster.millisUntil(() -> big.unsaved() == 0);
+    }
+    cluster.pass(2_000);
+    cluster.heapBytes = 4 << 20;
+    List.copyOf(cluster.servers).forEach(cluster::restart);
+    cluster.pass(10_000);
+    List<Server> sources = cluster.servers.subList(0, 2);
+    sources.forEach(it -> it.process().pause());
+    Node emptied = cluster.wipe(cluster.servers.getLast()).node;
+    cluster.millisUntil(() -> emptied.meter(Meter.STORIES_LOADED) == 1);
+
+    sources.forEach(it -> it.process().resume());
+    cluster.pass(40_000);
+
+    assertThat(emptied.meter(Meter.SHARDS_VOUCHED)).isEqualTo(UncheckedCluster.SHARDS.count());
   }
 
   @Test

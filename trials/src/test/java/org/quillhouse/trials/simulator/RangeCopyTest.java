@@ -69,13 +69,12 @@ class RangeCopyTest {
     }
 
     Server emptied = scene.wipe();
-    scene.cluster.millisUntil(() ->
-        emptied.node.meter(Meter.RANGE_STORIES_TOTAL)
-                + emptied.node.meter(Meter.RANGE_STORIES_REFUSED_TOTAL)
-            == STORIES.size());
-    scene.cluster.pass(5_000);
+    scene.cluster.pass(10_000);
 
-    assertThat(emptied.node.meter(Meter.RANGE_STORIES_REFUSED_TOTAL)).isEqualTo(2);
+    assertThat(emptied.node.meter(Meter.RANGE_STORIES_TOTAL)).isEqualTo(STORIES.size() - 2);
+    assertThat(emptied.node.meter(Meter.RANGE_STORIES_REFUSED_TOTAL))
+        .as("each at most once from each source, which then withholds it")
+        .isBetween(2L, 4L);
     assertThat(damaged)
         .allMatch(story -> emptied.disk.read(DiskLayout.storyPrefix(story)).isEmpty());
   }
@@ -191,7 +190,7 @@ class RangeCopyTest {
   }
 
   @Test
-  void aStoryWithALogComesByItself() {
+  void aStoryWithALogComesWithTheOthersAndKeepsItsLog() {
     String story = STORIES.get(7);
     Replica typed = replicaOf(textOf(story, 1_500));
     byte[] log = Batch.encode(List.of(typed.insert(new Author("ana", 1), 0, "Not ", 1)));
@@ -204,17 +203,28 @@ class RangeCopyTest {
 
     scene.refill();
 
-    assertThat(scene.storiesSent).hasSize(STORIES.size() - 1).doesNotContain(story);
+    assertThat(scene.storiesSent).hasSameSizeAs(STORIES);
+    Server emptied = scene.cluster.servers.getLast();
+    assertThat(emptied.node.meter(Meter.STORIES_REPAIRED_TOTAL)).isZero();
+    assertThat(emptied.disk.has(DiskLayout.batch(story, Section.LOG, 0))).isTrue();
     scene.assertDisksMatch();
   }
 
   @Test
-  void aStoryTooLargeForARangeComesByItself() {
-    var scene = new Scene(1, entriesOf(STORIES.get(200), textOf("long", 200_000)));
+  void aStoryTooLargeForARangeComesInSeveralAndIsNotLoaded() {
+    var scene = new Scene(1);
+    UncheckedCluster cluster = scene.cluster;
+    Laptop laptop = cluster.laptop("ana", cluster.servers.getFirst(), true);
+    OpenStory story = laptop.open(STORIES.get(200));
+    story.insert(0, textOf("long", 600_000));
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    laptop.machine.stop(() -> {});
+    cluster.pass(30_000);
 
     scene.refill();
 
-    assertThat(scene.storiesSent).hasSize(STORIES.size() - 1);
+    assertThat(scene.storiesSent).filteredOn(story.id()::equals).hasSizeGreaterThan(3);
+    assertThat(cluster.servers).allMatch(it -> it.node.meter(Meter.STORIES_LOADED) == 0);
     scene.assertDisksMatch();
   }
 

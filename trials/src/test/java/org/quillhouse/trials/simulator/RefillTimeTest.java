@@ -10,7 +10,6 @@ import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Meter;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
@@ -65,14 +64,13 @@ class RefillTimeTest {
   }
 
   @Test
-  @KnownBug("until a slow processor has caught up")
-  void soItDoesThoughItsProcessorIsSlow() {
+  void aRestartedHomeCatchesUpWithinFiveSecondsThoughItsProcessorIsSlow() {
     assertThat(millisToCatchUpAfterARestart(10_000))
         .as("the milliseconds until a slow processor has caught up with 600 stories")
         .isLessThan(5_000);
   }
 
-  /// The stories are still in use, so they cannot come in ranges.
+  /// The stories were in use a moment ago, and so have logs.
   private static int millisToCatchUpAfterARestart(int microsForAStory) {
     var cluster = new UncheckedCluster(3, 512 << 20);
     Server away = cluster.servers.getLast();
@@ -81,6 +79,7 @@ class RefillTimeTest {
 
     Server restarted = cluster.restart(away);
     restarted.chargeForEach(Meter.STORIES_REPAIRED_TOTAL, microsForAStory);
+    restarted.chargeForEach(Meter.RANGE_STORIES_TOTAL, microsForAStory / 10);
 
     return cluster.millisUntil(
         () -> restarted.node.meter(Meter.SHARDS_VOUCHED) == UncheckedCluster.SHARDS.count());

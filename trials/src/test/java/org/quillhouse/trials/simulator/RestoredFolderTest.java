@@ -51,6 +51,20 @@ class RestoredFolderTest {
     assertThat(scene.awaitInSync(scene.c, 5_000)).isFalse();
   }
 
+  /// With a log on the copy, its first round already waits for the second home.
+  @Test
+  void aCopyWithNoLogDoesNotAddWhatOneHomeSaidToWhatAnotherSaysLater() {
+    var quiet = new ScriptedCluster(3, 1);
+    quiet.a.crash(true);
+    quiet.restartWith(quiet.c, quiet.c.durableState().copy().markedAsCopied());
+    quiet.pass(3_000);
+    quiet.cut(quiet.b, quiet.c);
+
+    quiet.a.start();
+
+    assertThat(quiet.awaitInSync(quiet.c, 5_000)).isFalse();
+  }
+
   @Test
   void twoCopiesThatTheThirdHomeKnowsToBeOldAreTwoLostDisks() {
     DurableState otherBackup = scene.b.durableState().copy();

@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.Meter;
-import org.quillhouse.trials.KnownBug;
 
 /// All three homes restart with a heap that is too small for one story. Its shard must come into
 /// sync all the same, or its other stories get 503, and `archive` finds no disk to read it from.
@@ -22,18 +21,17 @@ class UnloadableAfterRestartTest {
     paste(8);
     cluster.pass(2_000);
 
-    assertThatTwoHomesAreInSyncAfterARestartWithASmallHeap();
+    assertThatAllHomesAreInSyncAfterARestartWithASmallHeap();
   }
 
   @Test
-  @KnownBug("homes that are in sync for every shard")
   void theShardComesIntoSyncThoughOneHomeLacksTheLastPaste() {
     paste(7);
     Runnable mend = cluster.cutOff(cluster.servers.getLast());
     paste(1);
     mend.run();
 
-    assertThatTwoHomesAreInSyncAfterARestartWithASmallHeap();
+    assertThatAllHomesAreInSyncAfterARestartWithASmallHeap();
   }
 
   private void paste(int times) {
@@ -43,7 +41,7 @@ class UnloadableAfterRestartTest {
     }
   }
 
-  private void assertThatTwoHomesAreInSyncAfterARestartWithASmallHeap() {
+  private void assertThatAllHomesAreInSyncAfterARestartWithASmallHeap() {
     story.close();
     cluster.heapBytes = 4 << 20;
     List.copyOf(cluster.servers).forEach(cluster::restart);
@@ -53,6 +51,6 @@ class UnloadableAfterRestartTest {
         cluster.servers.stream()
             .filter(it -> it.node.meter(Meter.SHARDS_VOUCHED) == it.node.meter(Meter.SHARDS_HOME))
             .count();
-    assertThat(inSync).as("homes that are in sync for every shard").isGreaterThanOrEqualTo(2);
+    assertThat(inSync).as("homes that are in sync for every shard").isEqualTo(3);
   }
 }

@@ -24,36 +24,38 @@ public final class Cluster {
     /// Ends every connection that another node has made to this one.
     void closeNodes();
 
-    /// Tells `done` whether this node's disk now has all that `peer` has of `stories`.
-    ///
-    /// @param complete whether this node had the shard already, so that it lacks little of each
-    ///   story
-    void copy(
-        List<String> stories,
-        String peer,
-        boolean complete,
-        BooleanSupplier isWanted,
-        Consumer<Boolean> done);
+    /// If this disk lacks many of the shard's stories, of which `source` has `stories`, fetches the
+    /// whole shard. Tells `done`, perhaps at once, true if what is left should be fetched by name,
+    /// and false if `source` has failed.
+    void copyShard(
+        Shard shard, Peer source, int stories, BooleanSupplier isWanted, Consumer<Boolean> done);
 
-    /// If this disk lacks many of the shard's stories, of which `source` has `quietStories`,
-    /// fetches them in bulk. Tells `done`, perhaps at once, true if what is left should be copied
-    /// one by one, and false if `source` has failed.
-    void copyRanges(
+    /// Gets onto this disk what `source` has of `stories`, as far as that needs no loading.
+    void fetch(
         Shard shard,
         Peer source,
-        int quietStories,
+        List<String> stories,
         BooleanSupplier isWanted,
-        Consumer<Boolean> done);
+        Consumer<Fetched> done);
+
+    /// Loads `stories`, and tells `done` whether this disk now has all that `peer` has of them,
+    /// with its pledges.
+    void loadAndCopy(
+        List<String> stories, String peer, BooleanSupplier isWanted, Consumer<Boolean> done);
 
     /// Has this node's disk say which steps of `stories` are saved, as their logs do not. Tells
     /// `done` false if one of them has a pledge in dispute.
     void recordSaved(List<String> stories, Consumer<Boolean> done);
 
-    /// Whether more stories to copy would only queue.
-    ///
-    /// @param complete whether they are of a shard that is complete here
-    boolean isCopyingBehind(boolean complete);
+    /// Whether more stories to load would only queue.
+    boolean isLoadingBehind();
   }
+
+  /// What came of [Owner#fetch].
+  ///
+  /// @param isSound false if the source failed to give some story
+  /// @param toLoad the stories that can be copied only in memory
+  public record Fetched(boolean isSound, List<String> toLoad) {}
 
   private final NodeContext context;
   private final Owner owner;

@@ -20,6 +20,10 @@ final class RefillCover {
 
   private static final int REPEAT_MILLIS = 500;
 
+  /// A cover has all three homes load every story that has a log, which takes longer than most
+  /// refills do. So only a refill that has lasted for this long asks for one.
+  private static final int LONG_REFILL_MILLIS = 3_000;
+
   /// One try, which lasts while both other homes stay connected and complete.
   ///
   /// @param unsettled the stories in which this disk may have stale pledges (R5)
@@ -53,6 +57,10 @@ final class RefillCover {
     if (isRecorded || clock.nowMillis() < askAtMillis || !shard.rule().mayAskForCover()) {
       return;
     }
+    if (askAtMillis == Long.MIN_VALUE) {
+      askAtMillis = clock.nowMillis() + LONG_REFILL_MILLIS;
+      return;
+    }
     askAtMillis = clock.nowMillis() + REPEAT_MILLIS;
     if (attempt == null) {
       attempt =
@@ -71,10 +79,9 @@ final class RefillCover {
     if (asked != null && asked.number() == number && asked.answered().add(home)) {
       cluster
           .owner()
-          .copy(
+          .loadAndCopy(
               asked.unsettled(),
               home,
-              true,
               () -> isUnderWay(asked),
               copied -> onCompared(asked, home, copied));
     }
@@ -88,6 +95,7 @@ final class RefillCover {
   /// The shard is complete or has moved, or this disk has lost something since it was covered.
   void forget() {
     attempt = null;
+    askAtMillis = Long.MIN_VALUE;
     if (isRecorded) {
       isRecorded = false;
       commit.add(new Disk.Delete(DiskLayout.fact(Fact.COVERED, shard.index())));

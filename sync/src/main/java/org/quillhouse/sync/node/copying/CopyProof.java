@@ -33,6 +33,8 @@ public final class CopyProof {
   /// The source's last report, if it came while this home was copying.
   private @Nullable Report sourceReport;
 
+  private boolean hasReported;
+
   public CopyProof(
       String source, LoadedStory story, StorySync sync, CopyRules copyRules, Clock clock) {
     this.source = source;
@@ -47,6 +49,7 @@ public final class CopyProof {
   ///
   /// @param isCurrent whether the report is under this node's placement
   public Report believe(Report report, boolean isCurrent) {
+    hasReported = true;
     boolean isBelieved = !sync.isCopying() || story.shard().believes(source);
     Report believed = isBelieved ? report : report.withoutClaims();
     sourceReport = isCurrent && sync.isCopying() ? believed : null;
@@ -86,6 +89,10 @@ public final class CopyProof {
             || clock.nowMillis() > repairs.getFirst().deadlineMillis())) {
       repairs.removeFirst().done().accept(false);
     }
+  }
+
+  boolean hasReported() {
+    return hasReported;
   }
 
   String source() {

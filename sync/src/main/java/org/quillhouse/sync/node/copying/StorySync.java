@@ -89,6 +89,14 @@ public final class StorySync {
     proof.awaitRepair(probe, done);
   }
 
+  /// Whether this home must catch up, and no node that it follows has said a word of the story.
+  public boolean awaitsFirstReport() {
+    return story.isHome()
+        && !inSync
+        && !proofs.isEmpty()
+        && proofs.stream().noneMatch(CopyProof::hasReported);
+  }
+
   /// Whether anti-entropy is waiting for a proof.
   public boolean isRepairing() {
     return proofs.stream().anyMatch(CopyProof::isRepairing);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.node.cluster.Peer;
+import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.protocol.ClusterReply;
@@ -27,7 +28,7 @@ final class RangeLink implements Receiver {
 
   private static final int IDLE_MILLIS = 2_000;
 
-  private record Question(Consumer<ClusterReply.Range> onAnswer, Runnable onFailure) {}
+  private record Question(Shard shard, Consumer<ClusterReply.Range> onAnswer, Runnable onFailure) {}
 
   private final Peer peer;
   private final NodeContext context;
@@ -46,10 +47,11 @@ final class RangeLink implements Receiver {
     return questions.size();
   }
 
-  /// The peer must be connected. Exactly one of the two is called, and not before this returns.
+  /// The peer must be connected. Exactly one of the two is called, and not before this returns. An
+  /// answer under another placement is a failure.
   void fetch(
-      int shard,
-      String after,
+      Shard shard,
+      ClusterRequest.Wanted wanted,
       int maxBytes,
       Consumer<ClusterReply.Range> onAnswer,
       Runnable onFailure) {
@@ -57,10 +59,11 @@ final class RangeLink implements Receiver {
       silentMillis = 0;
     }
     Connection open = connection == null ? dial() : connection;
-    questions.put(++lastId, new Question(onAnswer, onFailure));
+    questions.put(++lastId, new Question(shard, onAnswer, onFailure));
     open.send(
         RequestCodec.encode(
-            new ClusterRequest.FetchRange(lastId, incarnation, shard, after, maxBytes)));
+            new ClusterRequest.FetchRange(
+                lastId, incarnation, shard.placement().shard(), wanted, maxBytes)));
   }
 
   @Override
@@ -71,7 +74,12 @@ final class RangeLink implements Receiver {
           && questions.containsKey(range.id()))) {
         throw new MalformedException("not a range that was asked for");
       }
-      questions.remove(range.id()).onAnswer().accept(range);
+      Question question = questions.remove(range.id());
+      if (range.placement() == question.shard().fingerprint()) {
+        question.onAnswer().accept(range);
+      } else {
+        question.onFailure().run();
+      }
     } catch (MalformedException _) {
       context.meters().count(Meter.BAD_MESSAGES_TOTAL);
       hangUp();

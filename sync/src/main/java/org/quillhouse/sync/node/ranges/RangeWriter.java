@@ -1,15 +1,17 @@
 package org.quillhouse.sync.node.ranges;
 
-import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.node.cluster.Peer;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.env.Disk;
@@ -18,138 +20,195 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.replica.LastChangeTimes;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.GroupCommit;
-import org.quillhouse.sync.node.storage.PackedStories;
+import org.quillhouse.sync.node.storage.StoryForm;
+import org.quillhouse.sync.node.storage.StoryMerge;
+import org.quillhouse.sync.node.storage.StoryMerge.NoWrite;
+import org.quillhouse.sync.node.storage.StoryMerge.Outcome;
+import org.quillhouse.sync.node.storage.StoryMerge.Write;
 import org.quillhouse.sync.node.story.StoryCache;
-import org.quillhouse.sync.protocol.ClusterRequest;
-import org.quillhouse.sync.protocol.PackedStory;
+import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.StoredStory;
 
-/// Puts a range's stories on this node's disk. It takes only a story of which the node has nothing,
-/// on disk or in memory, and whose edits add up to its digest. So it never replaces a vote or a
-/// pledge, and never copies damage. For the node's thread, but the checking is done off it.
+/// Puts a range's stories on this node's disk, as [StoryMerge] says. For the node's thread, but the
+/// checking is done off it.
 ///
-/// A story cannot be loaded from the moment that it is found absent until it is durable.
+/// It writes only stories that are out of memory, and none can be loaded from the moment that its
+/// disk is read until the write is durable. Any other is only compared.
 final class RangeWriter implements GroupCommit.Writer {
-  private static final System.Logger LOG = System.getLogger(RangeWriter.class.getName());
-
-  private record Checked(List<PackedStory> sound, List<Disk.Change> changes, List<String> damaged) {
-    int sizeBytes() {
-      return sound.stream().mapToInt(PackedStory::sizeBytes).sum();
+  /// Whole stories of one shard, from one source.
+  ///
+  /// @param generation nothing is written unless the shard is still in it, and it must have been
+  ///   settled in it. Otherwise it may have been deleted, or a dropped story may have a write under
+  ///   way.
+  /// @param claim what the source said of its replica as it read them
+  /// @param isOfAPass whether they are a stretch of the shard in the order of their keys, and not
+  ///   stories that were asked for by name
+  record Delivery(
+      Shard shard,
+      int generation,
+      Peer source,
+      Completeness claim,
+      List<StoredStory> stories,
+      boolean isOfAPass) {
+    long sizeBytes() {
+      return stories.stream().mapToLong(StoredStory::sizeBytes).sum();
     }
   }
 
-  private record Unwritten(Shard shard, int generation, Checked range, Runnable done) {}
+  private record Unwritten(Delivery delivery, Map<String, Write> writes, Runnable done) {}
 
   private final NodeContext context;
   private final GroupCommit commit;
   private final StoryCache stories;
   private final LastChangeTimes lastChangeTimes;
+  private final BiConsumer<Shard, String> onLogWritten;
   private final Queue<Unwritten> queue = new ArrayDeque<>();
+
+  /// The stories that are reserved, each with what waits for the end of its write.
+  private final Map<String, List<Runnable>> reserved = new HashMap<>();
 
   RangeWriter(
       NodeContext context,
       GroupCommit commit,
       StoryCache stories,
-      LastChangeTimes lastChangeTimes) {
+      LastChangeTimes lastChangeTimes,
+      BiConsumer<Shard, String> onLogWritten) {
     this.context = context;
     this.commit = commit;
     this.stories = stories;
     this.lastChangeTimes = lastChangeTimes;
+    this.onLogWritten = onLogWritten;
   }
 
-  /// Writes nothing unless the shard is still in `generation`, in which it must have been settled.
-  /// Otherwise it may have been deleted, or a dropped story may have a write under way.
-  ///
-  /// @param done is told false if any story was damaged
-  void write(
-      Shard shard, int generation, Peer source, List<PackedStory> range, Consumer<Boolean> done) {
-    int index = shard.placement().shard();
-    var reserved = new ArrayList<>(range);
-    reserved.removeIf(story -> !stories.reserve(story.story()));
-    context.readInBulk(
-        disk -> check(index, absentFrom(disk, reserved)),
-        checked -> {
-          for (String story : checked.damaged()) {
-            LOG.log(
-                Level.WARNING,
-                "Story {0} from {1} does not match its digest",
-                story,
-                source.name());
-            // Ahead of the round that would ask for it again, so that the source withholds it.
-            source.send(new ClusterRequest.CheckStory(story));
-            context.meters().count(Meter.RANGE_STORIES_REFUSED_TOTAL);
+  /// @param done is told of each story of which the disk still lacks something, and why
+  void write(Delivery delivery, Consumer<Map<String, NoWrite>> done) {
+    for (StoredStory story : delivery.stories()) {
+      List<Runnable> waiting = reserved.get(story.story());
+      if (waiting != null) {
+        // It is on its way from the other source.
+        waiting.add(() -> write(delivery, done));
+        return;
+      }
+    }
+    var waiting = new ArrayList<Runnable>();
+    var left = new LinkedHashMap<String, NoWrite>();
+    var taken = new ArrayList<String>();
+    for (StoredStory story : delivery.stories()) {
+      if (stories.reserve(story.story())) {
+        reserved.put(story.story(), waiting);
+        taken.add(story.story());
+      }
+    }
+    Runnable release =
+        () -> {
+          for (String story : taken) {
+            reserved.remove(story);
+            stories.release(story);
           }
-          Runnable release =
-              () -> {
-                reserved.forEach(story -> stories.release(story.story()));
-                done.accept(checked.damaged().isEmpty());
-              };
+          waiting.forEach(Runnable::run);
+          done.accept(left);
+        };
+    boolean takesUnsaved =
+        delivery.shard().takesUnsavedFrom(delivery.source().name(), delivery.claim());
+    var merge = new StoryMerge(context.shards(), context.checksum(), takesUnsaved);
+    context.readInBulk(
+        disk -> mergeAll(disk, merge, delivery),
+        outcomes -> {
+          var writes = new LinkedHashMap<String, Write>();
+          for (int i = 0; i < outcomes.size(); i++) {
+            String story = delivery.stories().get(i).story();
+            switch (outcomes.get(i)) {
+              case Write write when reserved.get(story) == waiting -> writes.put(story, write);
+              case Write _ -> left.put(story, NoWrite.MUST_BE_LOADED);
+              case NoWrite.NOTHING_NEW -> {}
+              case NoWrite why -> left.put(story, why);
+            }
+          }
+          if (writes.isEmpty()) {
+            release.run();
+            return;
+          }
           if (queue.isEmpty()) {
             commit.add(this);
           }
-          queue.add(new Unwritten(shard, generation, checked, release));
+          queue.add(new Unwritten(delivery, writes, release));
         });
   }
 
   /// One full range at a time, since the keys in the same write wait for it.
   @Override
   public void gather(List<Disk.Change> changes, List<Runnable> whenDurable) {
-    int bytes = 0;
+    long bytes = 0;
     do {
       Unwritten next = queue.remove();
-      if (next.shard().generation() == next.generation()) {
-        bytes += next.range().sizeBytes();
-        changes.addAll(next.range().changes());
-        whenDurable.add(() -> onDurable(next.shard(), next.range().sound()));
+      Shard shard = next.delivery().shard();
+      if (shard.generation() == next.delivery().generation()) {
+        bytes += next.delivery().sizeBytes();
+        next.writes()
+            .forEach((story, write) -> {
+              changes.addAll(write.changes());
+              if (write.form() != StoryForm.QUIET) {
+                // Already now, since a round may read the new digest before the write is confirmed.
+                shard.digests().setForm(story, write.form());
+              }
+            });
+        whenDurable.add(() -> onDurable(next.delivery(), next.writes()));
       }
       whenDurable.add(next.done());
     } while (!queue.isEmpty()
-        && bytes + queue.element().range().sizeBytes() <= Protocol.MAX_RANGE_BYTES);
+        && bytes + queue.element().delivery().sizeBytes() <= Protocol.MAX_RANGE_BYTES);
     if (!queue.isEmpty()) {
       commit.add(this);
     }
   }
 
-  private void onDurable(Shard shard, List<PackedStory> written) {
+  private void onDurable(Delivery delivery, Map<String, Write> writes) {
     long epochMillis = context.clock().epochMillis();
-    for (PackedStory story : written) {
-      shard.digests().change(story.story(), 0, story.digest());
-      lastChangeTimes.note(story.story(), epochMillis);
-      context.onStoryCopied(story.story());
-    }
-    context.meters().add(Meter.RANGE_STORIES_TOTAL, written.size());
-  }
-
-  /// One look at their whole stretch of keys is mostly enough, since it is mostly empty.
-  private static List<PackedStory> absentFrom(Disk.View disk, List<PackedStory> some) {
-    if (some.isEmpty()) {
-      return some;
-    }
-    var keys = new TreeMap<byte[], String>(Arrays::compareUnsigned);
-    some.forEach(story -> keys.put(DiskLayout.storyPrefix(story.story()), story.story()));
-    byte[] end = DiskLayout.keyAfter(keys.sequencedValues().getLast());
-    if (!disk.read(keys.firstKey(), end, Iterator::hasNext)) {
-      return some;
-    }
-    int half = some.size() / 2;
-    return half == 0
-        ? List.of()
-        : Stream.of(some.subList(0, half), some.subList(half, some.size()))
-            .flatMap(part -> absentFrom(disk, part).stream())
-            .toList();
-  }
-
-  private Checked check(int shard, List<PackedStory> absent) {
-    var checked = new Checked(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    for (PackedStory story : absent) {
-      if (context.shards().of(story.story()) == shard
-          && PackedStories.matchesDigest(story, context.checksum())) {
-        checked.sound().add(story);
-        checked.changes().addAll(PackedStories.changes(context.shards(), story));
+    Shard shard = delivery.shard();
+    writes.forEach((story, write) -> {
+      shard.digests().change(story, write.had(), write.digest());
+      shard.digests().setForm(story, write.form());
+      lastChangeTimes.note(story, epochMillis);
+      if (write.form() != StoryForm.QUIET) {
+        onLogWritten.accept(shard, story);
+      }
+      if (delivery.isOfAPass()) {
+        context.onStoryCopied(story);
       } else {
-        checked.damaged().add(story.story());
+        context.onStoryStateWritten(story);
+        context.onStoryChanged(story, write.time().orElse(new ChangeTime(0, epochMillis)));
+      }
+    });
+    context.meters().add(Meter.RANGE_STORIES_TOTAL, writes.size());
+  }
+
+  private List<Outcome> mergeAll(Disk.View disk, StoryMerge merge, Delivery delivery) {
+    List<StoredStory> sent = delivery.stories();
+    boolean hasNone = delivery.isOfAPass() && !sent.isEmpty() && hasNoneOf(disk, sent);
+    int shard = delivery.shard().placement().shard();
+    var outcomes = new ArrayList<Outcome>(sent.size());
+    for (StoredStory story : sent) {
+      if (context.shards().of(story.story()) != shard || story.digest() == 0) {
+        outcomes.add(NoWrite.DAMAGED);
+      } else {
+        outcomes.add(hasNone ? merge.ontoNothing(story) : merge.onto(disk, story));
       }
     }
-    return checked;
+    return outcomes;
+  }
+
+  /// One look at their whole stretch of keys, which in a refill is empty.
+  private static boolean hasNoneOf(Disk.View disk, List<StoredStory> some) {
+    byte[] from = DiskLayout.storyPrefix(some.getFirst().story());
+    byte[] last = from;
+    for (StoredStory story : some.subList(1, some.size())) {
+      byte[] next = DiskLayout.storyPrefix(story.story());
+      if (Arrays.compareUnsigned(last, next) >= 0) {
+        return false;
+      }
+      last = next;
+    }
+    return !disk.read(from, DiskLayout.keyAfter(some.getLast().story()), Iterator::hasNext);
   }
 }

@@ -37,6 +37,7 @@ public final class HeapBudget {
   private long lentBytes;
   private long everLentBytes;
   private long transitBytes;
+  private long unwrittenBytes;
   private long ordersBytes;
 
   public HeapBudget(long heapBytes) {
@@ -91,9 +92,20 @@ public final class HeapBudget {
     return isMuchLent() && !fitsTotal(0, 0);
   }
 
-  /// Whether a queue that drains by itself, and is counted already, may grow beyond this size.
+  /// The edits that wait for the disk, which take as much again when they are encoded.
+  public synchronized void setUnwrittenBytes(long bytes) {
+    transitBytes += 2 * (bytes - unwrittenBytes);
+    unwrittenBytes = bytes;
+  }
+
+  /// Whether the queue for the disk may grow beyond this size. A large one is counted afresh, since
+  /// pastes can fill a tenth of the heap between two ticks.
   public boolean hasRoomForQueue(long bytes) {
-    return bytes <= SMALL_BYTES || hasRoomForPaste(bytes, false);
+    if (bytes <= SMALL_BYTES) {
+      return true;
+    }
+    setUnwrittenBytes(bytes);
+    return hasRoomForPaste(bytes, false);
   }
 
   /// What admins have ordered, of which a node must keep all.
@@ -119,7 +131,7 @@ public final class HeapBudget {
     return storiesBytes;
   }
 
-  /// How much the stories that are being copied from other nodes should take together.
+  /// The most that is set aside for a large story that is coming from another node as bytes.
   public long copyingBytes() {
     return heapBytes / 4;
   }

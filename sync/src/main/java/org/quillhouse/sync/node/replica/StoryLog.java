@@ -11,6 +11,7 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Section;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.node.storage.ShardDigests;
+import org.quillhouse.sync.node.storage.StoryForm;
 import org.quillhouse.sync.protocol.ValueCodecs;
 import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.codec.Batch;
@@ -54,7 +55,7 @@ public final class StoryLog implements GroupCommit.Writer {
   private boolean unwrittenChangesState;
   private boolean snapshotWanted;
   private boolean isLeaving;
-  private boolean isListedAsUnsettled;
+  private StoryForm listedForm = StoryForm.QUIET;
   private boolean queued;
   private boolean writing;
   private boolean abandoned;
@@ -151,12 +152,12 @@ public final class StoryLog implements GroupCommit.Writer {
       records.addPledges(pledging, changes);
     }
     long digest = replica.digest();
-    boolean isUnsettled = records.hasEdits() || !replica.quarantined().isEmpty();
-    if (isUnsettled && !isListedAsUnsettled) {
+    StoryForm form = StoryForm.of(records.hasEdits(), !replica.quarantined().isEmpty());
+    if (form != StoryForm.QUIET && form != listedForm) {
       // Already now, since anti-entropy may read the new digest before this write is confirmed.
-      digests.setUnsettled(story, true);
+      digests.setForm(story, form);
     }
-    changes.add(new Disk.Put(digestKey, DiskLayout.digestValue(digest, isUnsettled)));
+    changes.add(new Disk.Put(digestKey, DiskLayout.digestValue(digest, form)));
 
     var reached = new ArrayList<Vote>(authors.size());
     for (AuthorProgress progress : authors) {
@@ -184,10 +185,10 @@ public final class StoryLog implements GroupCommit.Writer {
       writing = false;
       disputesOnDisk = disputesWritten;
       digests.change(storyHash, durableDigest, digest);
-      if (!isUnsettled) {
-        digests.setUnsettled(story, false);
+      if (form == StoryForm.QUIET) {
+        digests.setForm(story, form);
       }
-      isListedAsUnsettled = isUnsettled;
+      listedForm = form;
       durableDigest = digest;
       if (!abandoned) {
         // What was set aside during the write is not what the replica has now.

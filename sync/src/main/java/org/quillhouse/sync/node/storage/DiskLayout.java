@@ -29,7 +29,7 @@ import org.quillhouse.text.edit.Author;
 ///
 /// ```text
 /// n FACT name                       what the node knows of itself and the cluster: see Fact
-/// d shard bucket story              the story's digest, and a 1 if it has a log or a quarantine
+/// d shard bucket story              the story's digest, then a 1 for a quarantine, or else a 2 for a log
 /// s position story 0 SECTION index  its edits, as batches in an order in which they apply
 /// x position story 0 time           edits that were set aside (R5), kept for an operator to read
 /// u time key                        the entries of a story that did not load (R4), likewise
@@ -95,6 +95,11 @@ public final class DiskLayout {
   }
 
   private static final byte[] NOTHING = {};
+  private static final List<Section> SECTIONS = List.of(Section.values());
+
+  // What follows a digest, for each [StoryForm] but the quiet one.
+  private static final byte MARK_OF_DISPUTED = 1;
+  private static final byte MARK_OF_LOGGED = 2;
 
   /// The length of a [#bucketPrefix].
   private static final int BUCKET_BYTES = 4;
@@ -337,6 +342,30 @@ public final class DiskLayout {
     return Section.values()[batchKey[batchKey.length - 1 - Integer.BYTES]];
   }
 
+  /// The section and the index of a [#batch], as one number that sorts as the keys do.
+  static long placeOf(byte[] batchKey) {
+    var end = ByteBuffer.wrap(batchKey, batchKey.length - 1 - Integer.BYTES, 1 + Integer.BYTES);
+    return (long) Byte.toUnsignedInt(end.get()) << Integer.SIZE
+        | Integer.toUnsignedLong(end.getInt());
+  }
+
+  static byte[] keyAt(String story, long place) {
+    return keyOf('s', story, 1 + Integer.BYTES)
+        .put((byte) (place >> Integer.SIZE))
+        .putInt((int) place)
+        .array();
+  }
+
+  static Optional<Section> sectionAt(long place) {
+    long section = place >>> Integer.SIZE;
+    return section < SECTIONS.size() ? Optional.of(SECTIONS.get((int) section)) : Optional.empty();
+  }
+
+  static boolean areOfOneStory(byte[] batchKey, byte[] other) {
+    int end = batchKey.length - SUFFIX_BYTES;
+    return other.length == batchKey.length && Arrays.equals(batchKey, 0, end, other, 0, end);
+  }
+
   public static byte[] setAside(String story, long epochMillis) {
     return keyOf('x', story, Long.BYTES).putLong(epochMillis).array();
   }
@@ -386,25 +415,27 @@ public final class DiskLayout {
   }
 
   public static Disk.Put digest(Shards shards, String story, long digest) {
-    return new Disk.Put(digestKey(shards, story), digestValue(digest, /* isUnsettled= */ false));
+    return new Disk.Put(digestKey(shards, story), digestValue(digest, StoryForm.QUIET));
   }
 
   public static byte[] digestKey(Shards shards, String story) {
     return join(bucketPrefix(shards.of(story), shards.bucketOf(story)), story);
   }
 
-  /// @param isUnsettled whether the story is more than saved edits: it has a log, or a quarantine
-  public static byte[] digestValue(long digest, boolean isUnsettled) {
-    var out = new ByteWriter(Long.BYTES + (isUnsettled ? 1 : 0));
+  public static byte[] digestValue(long digest, StoryForm form) {
+    var out = new ByteWriter(Long.BYTES + (form == StoryForm.QUIET ? 0 : 1));
     out.writeLong(digest);
-    if (isUnsettled) {
-      out.writeByte(1);
+    if (form != StoryForm.QUIET) {
+      out.writeByte(form == StoryForm.LOGGED ? MARK_OF_LOGGED : MARK_OF_DISPUTED);
     }
     return out.toBytes();
   }
 
-  static boolean isUnsettled(Disk.Entry digest) {
-    return digest.value().length > Long.BYTES;
+  static StoryForm formOf(Disk.Entry digest) {
+    if (digest.value().length == Long.BYTES) {
+      return StoryForm.QUIET;
+    }
+    return digest.value()[Long.BYTES] == MARK_OF_LOGGED ? StoryForm.LOGGED : StoryForm.DISPUTED;
   }
 
   static int shardOf(byte[] digestKey) {

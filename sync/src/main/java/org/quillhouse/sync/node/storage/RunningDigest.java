@@ -36,6 +36,18 @@ final class RunningDigest implements Batch.Taker, KnownSteps {
     digest += checksum.of(quarantined);
   }
 
+  /// Goes on from here, and leaves this sum as it is.
+  RunningDigest fork(Consumer<Edit> eachFresh) {
+    var fork = new RunningDigest(checksum, eachFresh);
+    counts.forEach((author, count) -> fork.counts.put(author, count.clone()));
+    fork.digest = digest;
+    return fork;
+  }
+
+  boolean covers(RunningDigest other) {
+    return other.counts.entrySet().stream().allMatch(it -> count(it.getKey()) >= it.getValue()[0]);
+  }
+
   long digest() {
     return digest;
   }

@@ -2,10 +2,10 @@ package org.quillhouse.sync.node.storage;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
@@ -23,7 +23,7 @@ public final class ShardDigests {
 
   private final Shards shards;
   private final long[] buckets;
-  private final Set<String> unsettled = new HashSet<>();
+  private final Map<String, StoryForm> unsettled = new HashMap<>();
   private final List<String> restoredAsDamaged = new ArrayList<>(0);
   private final RecentDigests recent = new RecentDigests();
   private long total;
@@ -83,7 +83,7 @@ public final class ShardDigests {
       if (DiskLayout.digestOf(entry) == OF_DAMAGED) {
         shard.restoredAsDamaged.add(DiskLayout.storyOf(entry));
       }
-      shard.setUnsettled(DiskLayout.storyOf(entry), DiskLayout.isUnsettled(entry));
+      shard.setForm(DiskLayout.storyOf(entry), DiskLayout.formOf(entry));
     });
     return sums;
   }
@@ -99,11 +99,6 @@ public final class ShardDigests {
 
   public int stories() {
     return stories;
-  }
-
-  /// About how many are not [#unsettled].
-  public int quietStories() {
-    return Math.max(0, stories - unsettled.size());
   }
 
   public long bucket(int index) {
@@ -136,14 +131,18 @@ public final class ShardDigests {
   /// The stories that have a log or a quarantine on this disk. A digest leaves out what is pledged
   /// and what is saved, so for these an equal one does not show that two disks promise the same.
   public List<String> unsettled() {
-    return unsettled.stream().sorted().toList();
+    return unsettled.keySet().stream().sorted().toList();
   }
 
-  public void setUnsettled(String story, boolean isUnsettled) {
-    if (isUnsettled) {
-      unsettled.add(story);
-    } else {
+  public StoryForm formOf(String story) {
+    return unsettled.getOrDefault(story, StoryForm.QUIET);
+  }
+
+  public void setForm(String story, StoryForm form) {
+    if (form == StoryForm.QUIET) {
       unsettled.remove(story);
+    } else {
+      unsettled.put(story, form);
     }
   }
 

@@ -9,6 +9,7 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.node.storage.PackedStories;
+import org.quillhouse.sync.node.storage.StoryForm;
 import org.quillhouse.text.edit.Preconditions;
 
 /// The stories that an admin has had erased for good. None is ever loaded or reserved again, so
@@ -67,7 +68,7 @@ public final class PurgedStories {
           commit.add(DiskLayout.noEditsOf(story));
           commit.add(new Disk.Delete(DiskLayout.digestKey(context.shards(), story)));
           shard.digests().change(story, digest, 0);
-          shard.digests().setUnsettled(story, false);
+          shard.digests().setForm(story, StoryForm.QUIET);
           commit.after(() -> {
             beingErased.remove(story);
             whenDurable.run();

@@ -80,7 +80,7 @@ public final class UnreadableStories {
     stories.putLast(story, new HashSet<>());
   }
 
-  boolean contains(String story) {
+  public boolean contains(String story) {
     return stories.containsKey(story);
   }
 

@@ -106,6 +106,8 @@ class AntiEntropyTest {
     var empty = new ClusterFixture();
     empty.start();
     empty.b.connect();
+    empty.c.connect();
+    empty.c.matches(Completeness.COMPLETE);
     var digests = new ShardDigests(ClusterFixture.SHARDS);
     digests.change(STORY, 0, 42);
     empty.b.summarize(Completeness.COMPLETE, digests.all());
@@ -115,8 +117,6 @@ class AntiEntropyTest {
     empty.b.reply(
         new ClusterReply.Listing(
             SHARD, BUCKET, List.of(new ClusterReply.StoryDigest(STORY, digest))));
-    assertThat(empty.copyOrders.getFirst().stories()).isEmpty();
-    empty.copyOrders.removeFirst().done().accept(true);
 
     assertThat(empty.copyOrders).flatMap(ClusterFixture.CopyOrder::stories).containsExactly(STORY);
   }

@@ -38,6 +38,7 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.node.storage.NodeMetadata;
 import org.quillhouse.sync.node.storage.ShardDigests;
+import org.quillhouse.sync.node.storage.StoryForm;
 import org.quillhouse.sync.protocol.ClusterReply;
 import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.DiskProgress;
@@ -246,7 +247,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     Put digest =
         new Put(
             DiskLayout.digestKey(SHARDS, STORY),
-            DiskLayout.digestValue(loaded.replica().digest(), true));
+            DiskLayout.digestValue(loaded.replica().digest(), StoryForm.LOGGED));
     storyDigests.add(new Entry(digest.key(), digest.value()));
     return loaded.replica().digest();
   }
@@ -305,23 +306,25 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   }
 
   @Override
-  public void copy(
-      List<String> stories,
-      String peer,
-      boolean complete,
-      BooleanSupplier isWanted,
-      Consumer<Boolean> done) {
+  public void loadAndCopy(
+      List<String> stories, String peer, BooleanSupplier isWanted, Consumer<Boolean> done) {
     copyOrders.add(new CopyOrder(stories, peer, done));
   }
 
   @Override
-  public void copyRanges(
+  public void copyShard(
+      Shard shard, Peer source, int stories, BooleanSupplier isWanted, Consumer<Boolean> done) {
+    done.accept(true);
+  }
+
+  @Override
+  public void fetch(
       Shard shard,
       Peer source,
-      int quietStories,
+      List<String> stories,
       BooleanSupplier isWanted,
-      Consumer<Boolean> done) {
-    done.accept(true);
+      Consumer<Cluster.Fetched> done) {
+    done.accept(new Cluster.Fetched(true, stories));
   }
 
   @Override
@@ -335,7 +338,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   }
 
   @Override
-  public boolean isCopyingBehind(boolean complete) {
+  public boolean isLoadingBehind() {
     return false;
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.protocol.ClockReading;
 import org.quillhouse.sync.protocol.ClusterReply;
+import org.quillhouse.sync.protocol.ClusterRequest;
 import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.DiskProgress;
 
@@ -118,7 +119,9 @@ class ShardTest {
       home.connect(new DiskProgress(50, 1));
       home.reply(new ClusterReply.Started("a", ClusterFixture.INCARNATION));
     }
-    node.pass(200);
+    node.pass(2_900);
+    assertThat(node.b.requests).noneMatch(ClusterRequest.Cover.class::isInstance);
+    node.pass(400);
 
     node.b.reply(new ClusterReply.Covered(ClusterFixture.SHARD, 1));
     node.copyOrders.getLast().done().accept(true);

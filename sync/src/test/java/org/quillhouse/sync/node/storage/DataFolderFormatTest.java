@@ -46,7 +46,8 @@ class DataFolderFormatTest {
             + hex(
                 new Disk.Put(
                     DiskLayout.digestKey(Shards.DEFAULT, "budget"),
-                    DiskLayout.digestValue(1, true))));
+                    DiskLayout.digestValue(1, StoryForm.DISPUTED))));
+    lines.add("LoggedDigest " + hex(DiskLayout.digestValue(1, StoryForm.LOGGED)));
     lines.add("ChangeTime " + hex(DiskLayout.changeTime("budget", new ChangeTime(300, 301))));
     lines.add("SetAside " + hex(DiskLayout.setAside("budget", 300)));
 
