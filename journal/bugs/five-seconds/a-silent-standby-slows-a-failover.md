@@ -4,8 +4,9 @@
 
 **How it showed.** On a held clock, a tab's standby fell silent, and its node about 9 s later. The tab took up to 6.1 s to reach the third rack, and over five seconds in 5 of 612 scenes. It loses nothing, and was not tried on real nodes.
 
-**Cause,** by reading. The standby is found dead just as the node fails, and the next dial then waits for that tab's turn, which is up to 6 s.
+**Cause.** By reading, one timer served for both the pace of dials and the tab's turn to replace a standby, which is up to 6 s.
+With that gone, the test still failed. Its node repeats a `Pong`, which no real node does, and the laptop took each repeat for a slow round trip. So the first cause may never have been the one.
 
-**Fix.** None was tried. The Java laptop has the same turns, and its test passes with the one that its seed draws.
+**Fix.** In [the state machine](../../decisions/failover-states.md), a laptop that is `LEAVING` waits for no turn. Only the first answer to a ping is a sample.
 
-**Test.** `standby.test.ts`, "its standby fell silent first", is expected to fail.
+**Test.** `standby.test.ts`, "its standby fell silent first", which was expected to fail, and a case in `failover-cases.txt`.

@@ -2,8 +2,8 @@ import type { Clock } from "./clock";
 
 /**
  * A clock whose overdue timers can also be run by calling `wake`. In a background tab the browser
- * may run timers a minute late, but it delivers WebSocket messages on time. A node sends at least
- * two a second, and `NodeConnection` calls `wake` for each.
+ * may run timers seconds late, but it delivers WebSocket messages on time, and `NodeConnection` calls
+ * `wake` for each.
  */
 export class BackgroundClock implements Clock {
   readonly #clock: Clock;

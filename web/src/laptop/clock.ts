@@ -11,11 +11,15 @@ export const systemClock: Clock = {
   nowMillis: () => performance.now(),
   epochMillis: () => Date.now(),
   schedule(delayMillis, task) {
-    if (delayMillis > 0) {
-      const timer = setTimeout(task, Math.ceil(delayMillis));
-      return () => clearTimeout(timer);
-    }
-    return inNextTurn(task);
+    if (delayMillis <= 0) return inNextTurn(task);
+    // In a hidden tab, Chromium runs a chain of timers once a minute, and any other timer once a second.
+    // A message ends the chain.
+    let cancel = () => clearTimeout(timer);
+    const timer = setTimeout(() => {
+      if (globalThis.document?.hidden) cancel = inNextTurn(task);
+      else task();
+    }, Math.ceil(delayMillis));
+    return () => cancel();
   },
 };
 

@@ -2,9 +2,9 @@ import { Author, ByteReader } from "../text";
 import { BackgroundClock } from "./background-clock";
 import { type Clock, systemClock } from "./clock";
 import { CoalescingTimer } from "./coalescing-timer";
+import { browserNetwork } from "./connection/browser-network";
 import { Failover } from "./connection/failover";
-import { type Network, webSockets } from "./connection/network";
-import { probingFirst } from "./connection/ready-probe";
+import { type Network, ownPath, webSockets } from "./connection/network";
 import type { AuthorInUse } from "./current-author";
 import type { LaptopContext } from "./laptop-context";
 import { Listeners } from "./listeners";
@@ -93,7 +93,7 @@ export class Laptop {
       issuer: () => this.#issuer,
       knownClusters: new KnownClusters(storage),
       clock: new BackgroundClock(clock),
-      network: network ?? probingFirst(webSockets(WebSocket)),
+      network: network ?? browserNetwork(webSockets(WebSocket, ownPath), clock),
       storage,
       random: Math.random,
     };

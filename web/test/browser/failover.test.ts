@@ -1,6 +1,6 @@
 import { expect, onTestFinished, test } from "vitest";
 import { RequestTag } from "../../src/laptop/protocol/request";
-import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
+import { arrive, cluster, forgive, Machine, savedText, story, tokenOf } from "./support/fixtures";
 
 const portOf = (node: number) => Number(new URL(cluster.node(node).url).port);
 
@@ -104,4 +104,29 @@ test("a long outage causes few failed WebSockets, after which Chromium would del
   ana.proxy.mend();
   await ana.says("Saved");
   expect(await savedText()).toBe("Markets");
+});
+
+test("other sites' cookies do not stop saving, and past the limit the page names them", async () => {
+  forgive(/431/);
+  const ana = await arrive("ana");
+  await ana.readyForOffline();
+  const redialWithCookies = async (count: number) => {
+    await ana.page.evaluate((count) => {
+      for (let i = 0; i < count; i++) void cookieStore.set(`intranet${i}`, "a".repeat(3_000));
+    }, count);
+    await expect.poll(() => ana.page.context().cookies()).toHaveLength(count);
+    ana.proxy.cut();
+    ana.proxy.mend();
+  };
+
+  await redialWithCookies(10);
+  await ana.type("Markets");
+  await ana.says("Saved");
+
+  await redialWithCookies(12);
+  await ana.type(" fall");
+  await ana.page.getByText("more cookies than it can take").waitFor();
+  await ana.page.context().clearCookies();
+  await ana.says("Saved");
+  expect(await savedText()).toBe("Markets fall");
 });

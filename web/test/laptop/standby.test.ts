@@ -3,7 +3,6 @@ import { ReplyTag } from "../../src/laptop/protocol/reply";
 import { RequestTag } from "../../src/laptop/protocol/request";
 import { Author, ByteWriter, decodeRows, type Edit, encodeBatch } from "../../src/text";
 import { insertEdit } from "../../src/text/edit/edit";
-import { knownBug } from "../known-bug";
 import { LaptopFixture } from "./support/laptop-fixture";
 import { Machine } from "./support/machine";
 
@@ -268,12 +267,10 @@ test("a standby that answers no ping is replaced by one in the third rack", asyn
   expect(fixture.dialled[2]).toBe("b1");
 });
 
-knownBug(
-  "a silent node is left within five seconds, though its standby fell silent first",
-  /beats earlier/,
-  async () => {
-    // This tab has the last turn to replace a standby.
-    const random = vi.spyOn(Math, "random").mockReturnValue(0.99);
+test.each([0, 0.5, 0.99])(
+  "a silent node is left within five seconds, though its standby fell silent first, whatever the tab's turn (%d)",
+  async (turn) => {
+    const random = vi.spyOn(Math, "random").mockReturnValue(turn);
     onTestFinished(() => random.mockRestore());
     for (let beatsEarlier = 0; beatsEarlier <= 50; beatsEarlier++) {
       const { fixture, laptop, current } = await tabWithStandby();

@@ -1,36 +1,35 @@
-import type { LaptopContext } from "../laptop-context";
 import type { NodeChooser } from "./node-chooser";
-import type { NodeConnection } from "./node-connection";
+import type { ConnectionContext, NodeConnection } from "./node-connection";
 import type { RoundTripEstimator } from "./round-trip-estimator";
 
+export const DIAL_TIMEOUT_MILLIS = 10_000;
 const LONGEST_GAP_MILLIS = 1_000;
 /** How long a dial has before a second is raced against it. The wait doubles with each. */
 const RACE_MILLIS = 200;
-const TIMEOUT_MILLIS = 10_000;
-const MAX_RACING = 4;
+/**
+ * After many failures, Chromium holds each dial back for up to five seconds. With fewer places, most
+ * would be hung up on before they had begun.
+ */
+const MAX_RACING = 8;
 
 /**
- * The connections that no node has welcomed yet, and when the next one is due.
+ * The connections that no node has welcomed yet, and how soon another may be dialled.
  *
  * A dial may hang for ever, so a slow one is raced by another, as in Happy Eyeballs. One that fails
- * is repeated with exponential backoff. Either way, a dial is due at least once a second.
+ * is repeated with exponential backoff. Either way, the next may follow within a second.
  */
 export class Dials {
   nextAtMillis = 0;
-  /** A dial made on a node's advice. It is tried once, and nothing waits for it. */
-  advised: NodeConnection | undefined;
 
-  readonly #context: LaptopContext;
+  readonly #context: ConnectionContext;
   readonly #nodeChooser: NodeChooser;
   readonly #roundTrip: RoundTripEstimator;
   readonly #connect: (url: string) => NodeConnection;
   #racing: NodeConnection[] = [];
   #failures = 0;
-  #redials = 0;
-  #lastAtMillis = 0;
 
   constructor(
-    context: LaptopContext,
+    context: ConnectionContext,
     nodeChooser: NodeChooser,
     roundTrip: RoundTripEstimator,
     connect: (url: string) => NodeConnection,
@@ -49,119 +48,80 @@ export class Dials {
     return this.#racing.some(({ url }) => this.#nodeChooser.nodeAt(url) === node);
   }
 
-  dialNextIn(millis: number): void {
-    this.nextAtMillis = this.#now + millis;
-  }
-
-  /** However long the next try for a standby was to wait, a connection is needed now. */
-  hurry(): void {
-    this.nextAtMillis = Math.min(this.nextAtMillis, this.#lastAtMillis + LONGEST_GAP_MILLIS);
+  startOver(): void {
+    this.hangUp();
+    this.#failures = 0;
+    this.nextAtMillis = this.#now;
   }
 
   /** The first server is the user's choice, so it gets the longest start. */
   dialFirst(): void {
-    this.#failures = 0;
-    this.#add(this.#nodeChooser.first);
-    this.dialNextIn(LONGEST_GAP_MILLIS);
-  }
-
-  startOver(): void {
-    this.hangUpAdvised();
-    this.hangUpRacing();
-    this.#failures = 0;
-    this.dialNextIn(0);
+    this.startOver();
+    this.#add(this.#nodeChooser.first(this.#now));
+    this.nextAtMillis += LONGEST_GAP_MILLIS;
   }
 
   /** Races a dial to `url` against the others. With no URL, it only waits for the next turn. */
   race(url: string | undefined): void {
+    const [oldest, second] = this.#racing;
+    if (oldest && this.#now - oldest.dialledAtMillis >= DIAL_TIMEOUT_MILLIS) this.#close(oldest);
+    // The oldest is spared: on a slow line it is the nearest to being done.
+    else if (second && this.#racing.length === MAX_RACING) this.#close(second);
     let gap = LONGEST_GAP_MILLIS;
     if (url !== undefined) {
       const raceMillis = Math.max(RACE_MILLIS, 4 * this.#roundTrip.usualMillis);
       if (this.#roundTrip.isKnown) gap = Math.min(gap, raceMillis * 2 ** this.#racing.length);
-      if (this.#makeWayFor(url, raceMillis)) this.#add(url);
+      this.#add(url);
     }
-    this.#lastAtMillis = this.#now;
-    this.dialNextIn(gap * (1 - this.#context.random() / 4));
-  }
-
-  dialAdvised(url: string): void {
-    this.hangUpAdvised();
-    const connection = this.#connect(url);
-    this.advised = connection;
-    // A browser makes one connection at a time to an address, so this must not hang for long.
-    this.#context.clock.schedule(LONGEST_GAP_MILLIS, () => {
-      if (this.advised === connection) this.hangUpAdvised();
-    });
+    this.nextAtMillis = this.#now + gap - Math.floor((this.#context.random() * gap) / 4);
   }
 
   /**
-   * When a partition heals, all pending dials of all laptops connect at once. To spare the nodes
-   * those handshakes, the first dial to connect cancels the others, and the next waits a second.
+   * When a partition heals, every dial that it held up connects, for every laptop at once. So the
+   * first to connect cancels the others, and gets a second to finish its handshakes.
    */
   onPickedUp(connection: NodeConnection): void {
     if (!this.#racing.includes(connection)) return;
-    for (const pending of this.#racing.filter((dial) => !dial.isPickedUp)) {
-      this.#hangUp(pending);
-      this.dialNextIn(LONGEST_GAP_MILLIS);
+    for (const connecting of this.#racing.filter((dial) => !dial.isPickedUp)) {
+      this.#close(connecting);
+      this.nextAtMillis = this.#now + LONGEST_GAP_MILLIS;
     }
   }
 
-  /** The dial has been welcomed, or has ended and need not be repeated soon. */
-  remove(connection: NodeConnection): void {
-    this.#racing = this.#racing.filter((each) => each !== connection);
-    if (connection === this.advised) this.advised = undefined;
+  /** @param isStandby the next dial then waits, since this standby may be no good either */
+  onWelcomed(connection: NodeConnection, isStandby: boolean): void {
+    this.#remove(connection);
+    this.hangUp();
+    this.nextAtMillis = this.#now + (isStandby ? LONGEST_GAP_MILLIS : 0);
   }
 
-  onFailed(connection: NodeConnection): void {
-    this.remove(connection);
+  /** @param isUrgent whether the laptop needs another node now */
+  onFailed(connection: NodeConnection, isUrgent: boolean): void {
+    this.#remove(connection);
+    if (!isUrgent) return;
     this.#failures++;
-    const soon = this.#now + this.backoffMillis();
-    this.nextAtMillis = this.isRacing ? Math.min(this.nextAtMillis, soon) : soon;
+    this.#backOff();
   }
 
   /** The laptop's only connection has ended. If that was soon after its welcome, it is a failure. */
   onLost(connection: NodeConnection): void {
     const wasBrief = this.#now - connection.welcomedAtMillis < LONGEST_GAP_MILLIS;
     this.#failures = wasBrief ? this.#failures + 1 : 0;
-    if (this.isRacing) this.hurry();
-    else this.dialNextIn(this.backoffMillis());
+    if (!this.isRacing) this.#backOff();
   }
 
-  backoffMillis(): number {
-    const most = Math.min(LONGEST_GAP_MILLIS, 4 * 2 ** this.#failures);
-    return most * (1 - this.#context.random() / 2);
-  }
-
-  hangUpRacing(): void {
-    for (const dial of this.#racing) this.#hangUp(dial);
-    this.#redials = 0;
-  }
-
-  hangUpAdvised(): void {
-    if (this.advised) this.#hangUp(this.advised);
+  hangUp(): void {
+    for (const dial of this.#racing) this.#close(dial);
   }
 
   get #now(): number {
     return this.#context.clock.nowMillis();
   }
 
-  /** Hangs up on a dial if that is needed, and says whether `url` may now be dialled. */
-  #makeWayFor(url: string, raceMillis: number): boolean {
-    // A browser makes one connection at a time to an address, so a stuck one would block the next.
-    const same = this.#racing.find((dial) => dial.url === url);
-    const [oldest, second] = this.#racing;
-    if (same) {
-      const allowed = Math.min(TIMEOUT_MILLIS, 2 * raceMillis * 2 ** this.#redials);
-      if (this.#now - same.dialledAtMillis < allowed) return false;
-      this.#redials++;
-      this.#hangUp(same);
-    } else if (oldest && this.#now - oldest.dialledAtMillis >= TIMEOUT_MILLIS) {
-      this.#hangUp(oldest);
-    } else if (second && this.#racing.length === MAX_RACING) {
-      // Keep the oldest dial: on a slow network it is the closest to finishing.
-      this.#hangUp(second);
-    }
-    return true;
+  #backOff(): void {
+    const most = Math.min(LONGEST_GAP_MILLIS, 2 * 2 ** this.#failures);
+    const atMillis = this.#now + most - Math.floor((this.#context.random() * most) / 2);
+    this.nextAtMillis = this.isRacing ? Math.min(this.nextAtMillis, atMillis) : atMillis;
   }
 
   #add(url: string): void {
@@ -169,8 +129,12 @@ export class Dials {
     this.#racing.push(this.#connect(url));
   }
 
-  #hangUp(dial: NodeConnection): void {
+  #close(dial: NodeConnection): void {
     dial.close();
-    this.remove(dial);
+    this.#remove(dial);
+  }
+
+  #remove(dial: NodeConnection): void {
+    this.#racing = this.#racing.filter((each) => each !== dial);
   }
 }

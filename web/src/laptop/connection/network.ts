@@ -16,8 +16,8 @@ export interface Receiver {
   /** Bytes came that did not complete a message. On a slow line a large one can take seconds. */
   onPartOfMessage?(): void;
   onMessage(message: Uint8Array): void;
-  /** The connection has ended, or could not be made. */
-  onClosed(): void;
+  /** The connection has ended, or could not be made. There is a `reason` if the user can do something about it. */
+  onClosed(reason?: string): void;
 }
 
 /** A part begins with this, which is no reply's kind, and a flag that says whether more follow. */
@@ -27,7 +27,10 @@ const PART = 0;
  * `Socket` is the browser's `WebSocket`, or one like it for Node. That tells nothing of a message
  * until all of it has come, so the node is asked to cut large replies into parts.
  */
-export function webSockets(Socket: typeof WebSocket): Network {
+export function webSockets(
+  Socket: typeof WebSocket,
+  path = () => Protocol.SOCKET_PATH as string,
+): Network {
   return (url, receiver) => {
     const early: Uint8Array<ArrayBuffer>[] = [];
     let socket: WebSocket | undefined;
@@ -44,7 +47,7 @@ export function webSockets(Socket: typeof WebSocket): Network {
       else receiver.onMessage(join(parts.splice(0)));
     };
     try {
-      const address = new URL(Protocol.SOCKET_PATH, url.replace(/^http/, "ws"));
+      const address = new URL(path(), url.replace(/^http/, "ws"));
       socket = new Socket(address, Protocol.PARTS_SUBPROTOCOL);
       socket.binaryType = "arraybuffer";
       socket.onopen = () => {
@@ -69,6 +72,14 @@ export function webSockets(Socket: typeof WebSocket): Network {
       },
     };
   };
+}
+
+/**
+ * Firefox counts the broken WebSockets of all its tabs by their path, and holds the next back for up to
+ * a minute. `Dials` has a backoff of its own, so each gets a path that no other has had.
+ */
+export function ownPath(): string {
+  return `${Protocol.SOCKET_PATH}/${Math.random().toString(36).slice(2)}`;
 }
 
 function join(parts: readonly Uint8Array[]): Uint8Array {

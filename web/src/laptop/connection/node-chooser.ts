@@ -17,16 +17,14 @@ export class NodeChooser {
   readonly #random: () => number;
   readonly #urlDoubtedAt = new Map<string, number>();
   readonly #rackDoubtedAt = new Map<string, number>();
+  /** The node to which each load balancer last led. */
+  readonly #reached = new Map<string, Member>();
   #members = new Map<string, Member>();
   #isLoadBalancersTurn = true;
 
   constructor(given: readonly string[], random: () => number) {
     this.#given = given;
     this.#random = random;
-  }
-
-  get first(): string {
-    return this.#given[0] as string;
   }
 
   get memberUrls(): string[] {
@@ -37,8 +35,20 @@ export class NodeChooser {
     return this.#members.size > 0;
   }
 
-  learn(members: readonly Member[]): void {
+  /** Where to start: the first URL given, unless that has just failed this laptop. */
+  first(nowMillis: number): string {
+    const first = this.#given[0] as string;
+    if (lately(this.#urlDoubtedAt.get(first), nowMillis) > -Infinity)
+      return this.choose([], undefined, nowMillis) as string;
+    this.#isLoadBalancersTurn = false;
+    return first;
+  }
+
+  /** @param from the connection that named them, if they were not just remembered */
+  learn(members: readonly Member[], from?: { url: string; node: string | undefined }): void {
     this.#members = new Map(members.map((member) => [member.url, member]));
+    const reached = this.#memberNamed(from?.node);
+    if (from && reached && this.#given.includes(from.url)) this.#reached.set(from.url, reached);
   }
 
   doubt(url: string, atMillis: number): void {
@@ -61,48 +71,49 @@ export class NodeChooser {
     nowMillis: number,
   ): string | undefined {
     const loadBalancers = this.#given.filter((url) => !this.#members.has(url));
-    const nodes = [...this.#members.keys()].filter((url) => this.nodeAt(url) !== except);
-    const urls =
-      nodes.length === 0 || (this.#isLoadBalancersTurn && loadBalancers.length > 0)
-        ? loadBalancers
-        : nodes;
-    this.#isLoadBalancersTurn = urls !== loadBalancers;
-    const lately = (atMillis = -Infinity) => Math.max(atMillis, nowMillis - MEMORY_MILLIS);
-    return urls
-      .map((url) => ({
-        url,
-        sameRack: this.isSameRack(this.nodeAt(url), except) ? 1 : 0,
-        rack: lately(this.#rackDoubtedAt.get(this.#rackOf(url))),
-        node: lately(this.#urlDoubtedAt.get(url)),
-        guest: homes.includes(this.#members.get(url)?.name ?? "") ? 0 : 1,
-        chance: this.#random(),
-      }))
-      .sort(
-        (a, b) =>
-          a.sameRack - b.sameRack ||
-          a.rack - b.rack ||
-          a.node - b.node ||
-          a.guest - b.guest ||
-          a.chance - b.chance,
-      )
-      .at(0)?.url;
+    const nodes = [...new Set([...this.#given, ...this.#members.keys()])].filter(
+      (url) => this.#members.has(url) && this.nodeAt(url) !== except,
+    );
+    const byLoadBalancer =
+      nodes.length === 0 || (this.#isLoadBalancersTurn && loadBalancers.length > 0);
+    this.#isLoadBalancersTurn = !byLoadBalancer;
+    const criteria = [
+      (url: string) => Number(this.isSameRack(this.nodeAt(url), except)),
+      (url: string) => lately(this.#rackDoubtedAt.get(this.#rackOf(url)), nowMillis),
+      (url: string) => lately(this.#urlDoubtedAt.get(url), nowMillis),
+      (url: string) => Number(!homes.includes(this.nodeAt(url) ?? "")),
+    ];
+    let best = byLoadBalancer ? loadBalancers : nodes;
+    for (const costOf of criteria) {
+      const least = Math.min(...best.map(costOf));
+      best = best.filter((url) => costOf(url) === least);
+    }
+    return best.length > 0 ? best[Math.floor(this.#random() * best.length)] : undefined;
   }
 
-  /** The named node's URL, unless its rack is in doubt or the laptop uses a load balancer. */
+  /**
+   * The named node's URL, unless its rack is in doubt. Unlike a Java laptop, a page that came through a
+   * load balancer takes no such advice, since its browser may not trust the nodes' certificates.
+   */
   ifTrusted(node: string, nowMillis: number): string | undefined {
     const member = this.#memberNamed(node);
-    const doubtedAt = this.#rackDoubtedAt.get(member?.rack ?? "") ?? -Infinity;
-    const isDirect = this.#members.has(this.first);
-    return isDirect && nowMillis - doubtedAt > MEMORY_MILLIS ? member?.url : undefined;
+    const doubtedAt = lately(this.#rackDoubtedAt.get(member?.rack ?? ""), nowMillis);
+    const isDirect = this.#members.has(this.#given[0] as string);
+    return isDirect && doubtedAt === -Infinity ? member?.url : undefined;
   }
 
   nodeAt(url: string): string | undefined {
-    return this.#members.get(url)?.name;
+    return this.#memberAt(url)?.name;
   }
 
   isSameRack(node: string | undefined, other: string | undefined): boolean {
+    if (node === undefined || other === undefined) return false;
     const rack = this.#memberNamed(node)?.rack;
-    return rack !== undefined && rack === this.#memberNamed(other)?.rack;
+    return node === other || (rack !== undefined && rack === this.#memberNamed(other)?.rack);
+  }
+
+  #memberAt(url: string): Member | undefined {
+    return this.#members.get(url) ?? this.#reached.get(url);
   }
 
   #memberNamed(node: string | undefined): Member | undefined {
@@ -110,6 +121,10 @@ export class NodeChooser {
   }
 
   #rackOf(url: string): string {
-    return this.#members.get(url)?.rack ?? url;
+    return this.#memberAt(url)?.rack ?? url;
   }
+}
+
+function lately(atMillis: number | undefined, nowMillis: number): number {
+  return atMillis !== undefined && nowMillis - atMillis <= MEMORY_MILLIS ? atMillis : -Infinity;
 }

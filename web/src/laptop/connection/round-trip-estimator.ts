@@ -23,7 +23,7 @@ export class RoundTripEstimator {
 
   /** After this long an acknowledgement is overdue. */
   get timeoutMillis(): number {
-    return Math.max(MIN_TIMEOUT_MILLIS, 2.5 * this.usualMillis);
+    return Math.max(MIN_TIMEOUT_MILLIS, Math.floor(2.5 * this.usualMillis));
   }
 
   add(sampleMillis: number): void {

@@ -52,10 +52,12 @@ export class SlowLineAllowance {
       this.#raiseTo(Math.min(2 * tookMillis, MAX_FOR_OFFERS_MILLIS));
   }
 
+  /** A ping that waited behind the transfer keeps the allowance until it is answered. */
   endIfNeedless(current: NodeConnection): void {
     if (this.millis === 0) return;
+    const isNeeded = current.isTransferring || current.awaitsPong;
     const unneededMillis = this.#clock.nowMillis() - this.#neededAtMillis;
-    if (unneededMillis > (current.isTransferring ? LONGEST_MILLIS : PAUSE_MILLIS)) this.millis = 0;
+    if (unneededMillis > (isNeeded ? LONGEST_MILLIS : PAUSE_MILLIS)) this.millis = 0;
   }
 
   #raiseTo(leastMillis: number): void {

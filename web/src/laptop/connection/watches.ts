@@ -1,8 +1,6 @@
 import type { Clock } from "../clock";
-import type { Subscription } from "../subscription";
 import type { Deadlines } from "./deadlines";
-import { HedgeBudget } from "./hedge-budget";
-import type { NodeConnection } from "./node-connection";
+import type { NodeConnection, Stream } from "./node-connection";
 import { StandbyWatch } from "./standby-watch";
 
 /** A laptop with more stories than this watches only those that are overdue. */
@@ -10,54 +8,48 @@ const MAX_WATCHED_STORIES = 16;
 
 /** The `StandbyWatch` of each story on the current connection, and what they show together. */
 export class Watches {
-  readonly budget = new HedgeBudget();
+  /** Whether any story's next keys should go to the standby at once. */
+  isLate = false;
+  /** When the standby last acknowledged keys. */
+  savedAtMillis = -Infinity;
+
   readonly #clock: Clock;
   readonly #deadlines: Deadlines;
-  readonly #watches = new Map<Subscription, StandbyWatch>();
+  readonly #watches = new Map<Stream, StandbyWatch>();
 
   constructor(clock: Clock, deadlines: Deadlines) {
     this.#clock = clock;
     this.#deadlines = deadlines;
   }
 
-  end(subscription: Subscription): void {
-    this.#watches.get(subscription)?.end();
-    this.#watches.delete(subscription);
+  end(stream: Stream): void {
+    this.#watches.get(stream)?.end();
+    this.#watches.delete(stream);
   }
 
   /**
-   * Opens the watches that are due and hedges late keys. Returns when to do so again.
+   * Opens the watches that are due, and has each do its work. Returns when to do so again.
    *
    * @param isStaying false for a standby that is about to be replaced, and need not load a story
    */
   review(current: NodeConnection, standby: NodeConnection, isStaying: boolean): number {
-    const now = this.#clock.nowMillis();
-    const deadlines = this.#deadlines;
-    const { subscriptions } = current;
-    const watchesAll = isStaying && subscriptions.length <= MAX_WATCHED_STORIES;
+    const [now, deadlines, { streams }] = [this.#clock.nowMillis(), this.#deadlines, current];
+    const watchesAll = isStaying && streams.length <= MAX_WATCHED_STORIES;
     let nextAt = Infinity;
-    for (const subscription of subscriptions) {
-      const since = current.afterDownload(subscription.waitingSinceMillis);
-      const isOverdue = now >= deadlines.overdueAtMillis(current, since);
-      let watch = this.#watches.get(subscription);
+    this.isLate = current.isClosed;
+    for (const stream of streams) {
+      const since = current.afterDownload(stream.waitingSinceMillis);
+      let watch = this.#watches.get(stream);
       if (!watch?.isGoodFor(standby)) {
-        this.end(subscription);
-        if (!isOverdue && !(watchesAll && subscription.isLive)) continue;
-        watch = new StandbyWatch(this.#clock, current, standby, subscription, this.budget);
-        this.#watches.set(subscription, watch);
+        this.end(stream);
+        const isOverdue = now >= deadlines.overdueAtMillis(current, since);
+        if (!isOverdue && !(watchesAll && stream.isLive)) continue;
+        watch = new StandbyWatch(this.#clock, deadlines, current, standby, stream);
+        this.#watches.set(stream, watch);
       }
       const lateAt = deadlines.lateAtMillis(current, since);
-      const hedgeAt = Math.max(lateAt, watch.mayHedgeAtMillis);
-      const insistAt = deadlines.overdueAtMillis(current, lateAt);
-      if (now >= hedgeAt) watch.hedge(now >= insistAt);
-      // One timeout is for the edit, and one for the ping that follows.
-      const pingAt = deadlines.overdueAtMillis(
-        current,
-        current.afterDownload(watch.expectingSinceMillis),
-      );
-      const askAt = deadlines.overdueAtMillis(current, pingAt);
-      if (now >= askAt) watch.insist();
-      nextAt = Math.min(nextAt, ...[hedgeAt, insistAt, askAt].filter((at) => at > now));
+      this.isLate ||= now >= lateAt;
+      nextAt = Math.min(nextAt, watch.hedge(lateAt), watch.askForExpectedEdit());
     }
     return nextAt;
   }
@@ -67,11 +59,13 @@ export class Watches {
     return Math.min(...[...this.#watches.values()].map((watch) => watch.suspectedAtMillis));
   }
 
-  /** Since when any story has needed more than `standby` can give by standing in. */
-  unservedSinceMillis(current: NodeConnection, standby: NodeConnection): number {
-    const sinces = current.subscriptions.map((subscription) => {
-      const watch = this.#watches.get(subscription);
-      return watch?.isGoodFor(standby) ? watch.unservedSinceMillis : current.heardAtMillis;
+  /** Since when the laptop has needed more than `standby` can give by standing in. */
+  unservedSinceMillis(current: NodeConnection, standby: NodeConnection | undefined): number {
+    const { streams, heardAtMillis } = current;
+    if (!standby || !this.#deadlines.isAlive(standby) || streams.length === 0) return heardAtMillis;
+    const sinces = streams.map((stream) => {
+      const watch = this.#watches.get(stream);
+      return watch?.isGoodFor(standby) ? watch.unservedSinceMillis : heardAtMillis;
     });
     return Math.min(...sinces);
   }

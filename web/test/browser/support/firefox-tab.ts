@@ -7,7 +7,12 @@ import { expect } from "vitest";
  *
  * @param socksPort that of a `SocksProxy`, which all its traffic goes through
  */
-export function launchFirefox(executablePath: string, socksPort: number): Promise<Browser> {
+/** @param prefs take the place of those that are set here */
+export function launchFirefox(
+  executablePath: string,
+  socksPort: number,
+  prefs: Record<string, unknown> = {},
+): Promise<Browser> {
   return launch({
     browser: "firefox",
     executablePath,
@@ -19,6 +24,7 @@ export function launchFirefox(executablePath: string, socksPort: number): Promis
       "network.proxy.socks5_remote_dns": true,
       "network.proxy.allow_hijacking_localhost": true,
       "network.proxy.failover_direct": false,
+      ...prefs,
     },
   });
 }

@@ -5,7 +5,8 @@ import { beforeEach, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { type Clock, type Network, type Story, webSockets } from "../../../src/laptop";
 import { systemClock } from "../../../src/laptop/clock";
-import { probingFirst } from "../../../src/laptop/connection/ready-probe";
+import { browserNetwork } from "../../../src/laptop/connection/browser-network";
+import { ownPath } from "../../../src/laptop/connection/network";
 import { ReplyTag } from "../../../src/laptop/protocol/reply";
 import { Cluster } from "../../browser/support/cluster";
 import { JavaLaptop } from "../../browser/support/java-laptop";
@@ -56,7 +57,10 @@ test("a tab hears of a large reply part by part, so that a slow line does not lo
   const writer = await (await machineOf("ben").tab()).open(id);
   writer.type(randomBytes(30_000).toString("base64"));
   await saved(writer);
-  const sockets = probingFirst(webSockets(WebSocket as unknown as typeof globalThis.WebSocket));
+  const sockets = browserNetwork(
+    webSockets(WebSocket as unknown as typeof globalThis.WebSocket, ownPath),
+    systemClock,
+  );
   let parts = 0;
   const network: Network = (url, receiver) =>
     sockets(url, {

@@ -91,7 +91,8 @@ final class HttpHandler extends SimpleChannelInboundHandler<BodyAggregator.Event
   private void onRequest(ChannelHandlerContext context, BodyAggregator.Whole request) {
     HttpRequest head = request.head();
     String target = head.uri();
-    if (new QueryStringDecoder(target).rawPath().equals(Protocol.SOCKET_PATH)) {
+    // A browser gives each socket a path of its own below this one.
+    if ((new QueryStringDecoder(target).rawPath() + "/").startsWith(Protocol.SOCKET_PATH + "/")) {
       upgrade(context, request);
       return;
     }

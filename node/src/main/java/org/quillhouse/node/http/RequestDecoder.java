@@ -23,6 +23,8 @@ final class RequestDecoder extends HttpRequestDecoder {
         new HttpDecoderConfig()
             // A cursor of the feed grows with each spare lane.
             .setMaxInitialLineLength(8 << 10)
+            // A browser also sends the cookies that other sites of the agency's domain have set.
+            .setMaxHeaderSize(32 << 10)
             .setStrictLineParsing(true)
             .setHeadersFactory(headers)
             .setTrailersFactory(headers));

@@ -339,6 +339,11 @@ final class LocalStory {
   /// Applies a standalone batch of whole, saved transactions, if all that it builds on is here.
   boolean applyIfReady(byte[] batch, List<Long> tags) {
     List<Edit> edits = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
+    // Most are copies of what the current node has sent, and must cost next to nothing.
+    History history = stored.replica().history();
+    if (edits.stream().allMatch(it -> it.end() <= history.count(it.author()))) {
+      return true;
+    }
     boolean isReady = stored.assembler().isEmpty() && stored.mayApplyOutOfTurn(edits);
     if (isReady) {
       onDelivery(new Delivery(batch, tags));

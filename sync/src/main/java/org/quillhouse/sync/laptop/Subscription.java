@@ -398,7 +398,7 @@ final class Subscription implements NodeConnection.Stream {
       }
       case Reply.Elsewhere _ -> {
         elsewhereUntilMillis = clock.nowMillis() + ELSEWHERE_MILLIS;
-        connection.failover().reviewBy(clock.nowMillis());
+        connection.failover().reviewNow();
       }
       case Reply.SignedOff _ -> {}
       case Reply.Archived archived -> onArchived(archived);
@@ -644,7 +644,7 @@ final class Subscription implements NodeConnection.Stream {
     } else {
       offer();
     }
-    connection.failover().reviewBy(clock.nowMillis());
+    connection.failover().reviewNow();
     localStory.onLive(download.bytes());
     tellWhoIsAwaited();
   }

@@ -188,8 +188,8 @@ class LaptopFailsOverTest {
 
   @Test
   void whenACutHealsOnlyTheFirstOfItsDialsGoesOnToAHandshake() {
-    fixture.pass(8_000);
-    assertThat(fixture.calls).filteredOn(call -> !call.closed).hasSize(4);
+    fixture.pass(12_000);
+    assertThat(fixture.calls).filteredOn(call -> !call.closed).hasSize(8);
 
     Call answered = fixture.calls.getLast();
     answered.laptop.onPickedUp();

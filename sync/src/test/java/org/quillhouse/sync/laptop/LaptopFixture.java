@@ -223,6 +223,10 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
     file.bytes[new String(file.bytes, ISO_8859_1).indexOf(words)] ^= 1;
   }
 
+  int storedBytes() {
+    return files.values().stream().mapToInt(file -> file.bytes.length).sum();
+  }
+
   /// The names of the files that have `words`.
   List<String> filesWith(String words) {
     return files.entrySet().stream()

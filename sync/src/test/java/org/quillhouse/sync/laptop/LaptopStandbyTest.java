@@ -183,7 +183,7 @@ class LaptopStandbyTest {
   }
 
   @Test
-  void whenBothNodesAreSlowItStaysAndSoonStopsInsisting() {
+  void whenBothNodesAreSlowALaptopStaysAndInsistsOnceForEachSlowKey() {
     for (int keys = 0; keys < 30; keys++) {
       story.insert(0, "x");
       // Two saves in five are slow, which leaves the median and so the timeout low.
@@ -193,7 +193,41 @@ class LaptopStandbyTest {
     }
 
     assertThat(fixture.links()).hasSize(1);
-    assertThat(standby.heard).filteredOn(Request.More.class::isInstance).hasSizeBetween(4, 7);
+    assertThat(standby.heard).filteredOn(Request.More.class::isInstance).hasSize(12);
+  }
+
+  /// Its answers may be waiting to be read, and a second stream would slow it further.
+  @Test
+  void aLaptopThatIsShortOfCpuNeverInsists() {
+    for (int keys = 0; keys < 20; keys++) {
+      story.insert(0, "x");
+      fixture.pass(0);
+      // Two saves in five wait for the laptop, which leaves the median and so the timeout low.
+      for (int turns = keys % 5 < 3 ? 0 : 4; turns > 0; turns--) {
+        fixture.freeze(70);
+        fixture.pass(1);
+      }
+      current.acknowledge();
+      hearHeartbeats();
+    }
+
+    assertThat(standby.heard).noneMatch(Request.More.class::isInstance);
+  }
+
+  @Test
+  void aCopyOfWhatItsOwnNodeHasSentIsNotStoredAgain() {
+    Edit edit = new Replica().insert(new Author("ben", 1), 0, "Not guilty", 0);
+    current.say(edits(edit));
+    for (int beats = 0; beats < 15; beats++) {
+      fixture.pass(400);
+      hearHeartbeats();
+    }
+    int bytes = fixture.storedBytes();
+
+    standby.say(edits(edit));
+    fixture.pass(1_000);
+
+    assertThat(fixture.storedBytes()).isEqualTo(bytes);
   }
 
   @Test

@@ -184,7 +184,7 @@ final class HostileInputTest {
   @Test
   void oversizedRequestsAndFramesAreToldSo() throws IOException {
     try (var raw = new RawSocket(target, 0)) {
-      raw.write("GET / HTTP/1.1\r\nX-Long: " + "x".repeat(20_000) + "\r\n\r\n");
+      raw.write("GET / HTTP/1.1\r\nX-Long: " + "x".repeat(33_000) + "\r\n\r\n");
       assertThat(raw.readToEnd()).startsWith("HTTP/1.1 431");
     }
     try (var raw = new RawSocket(target, 0)) {

@@ -212,6 +212,15 @@ final class HostileCallersTest {
         .contains("  timeout http-request ", "  default-server init-addr last,libc,none");
   }
 
+  /// From 2.8 on, HAProxy offers HTTP/2 unless it is told otherwise.
+  @Test
+  void theShippedBalancerGivesEachWebSocketAConnectionOfItsOwn() throws IOException {
+    assertThat(Files.readAllLines(Path.of("../deploy/haproxy.cfg")))
+        .filteredOn(line -> line.strip().startsWith("bind "))
+        .isNotEmpty()
+        .allMatch(line -> line.endsWith(" alpn http/1.1"));
+  }
+
   @Test
   void aRequestHasAtMostAHundredHeaders() throws IOException {
     assertThat(answersTo("GET /echo/x HTTP/1.1\r\n" + "a:b\r\n".repeat(101) + "\r\n" + LAST))

@@ -1,22 +1,23 @@
 package org.quillhouse.sync.laptop.connection;
 
+import static org.quillhouse.sync.laptop.connection.NodeConnection.BEAT_MILLIS;
 import static org.quillhouse.sync.laptop.connection.NodeConnection.NEVER;
 
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.protocol.Protocol;
 
-/// When a laptop stops waiting for a node. There are five deadlines:
+/// When a laptop stops waiting for a node.
 ///
 /// - An answer is *late* after two round trips, and *overdue* after one timeout.
-/// - A suspected node that stays silent well beyond that has *stopped*.
+/// - A suspected node that stays silent, while a story needs more than a stand-in, has *stopped*.
 /// - A node that has kept a story waiting for seconds is *stuck*.
-/// - A connection that is silent, or does not answer a ping, is *dead*.
+/// - A connection that has ended, is silent, or does not answer a ping, is *dead*.
+///
+/// No node is blamed for the time in which the laptop itself stood still.
 final class Deadlines {
-  /// Each move within this of the last doubles the timeout: moving is evidently not helping.
+  /// If the laptop left a node this recently, moving is evidently no quick cure.
   static final long FLAPPING_MILLIS = 5_000;
-
-  private static final long MAX_TIMEOUT_MILLIS = 3_000;
-  private static final int MAX_DOUBLINGS = 7;
 
   /// A node that says it is busy gets this much longer, since asking again adds to the load.
   private static final long BUSY_MILLIS = 100;
@@ -33,82 +34,116 @@ final class Deadlines {
   /// A node that is working on a large edit says so in its receipts.
   private static final long LARGE_EDIT_STUCK_MILLIS = 750;
 
-  /// A timer this late means that this process stood still, and the node may not be to blame.
+  private static final long PONG_MILLIS = 3 * BEAT_MILLIS;
+  private static final long MAX_PONG_MILLIS = 2_750;
+
+  /// A timer this late means that this process stood still.
   private static final long STALL_MILLIS = 25;
 
-  private final Clock clock;
-  private final RoundTripEstimator roundTrip;
-  private int moves;
-  private long movedAtMillis = -FLAPPING_MILLIS;
-  private boolean excused;
-  private long excusedUntilMillis = Long.MIN_VALUE;
+  final RoundTripEstimator roundTrip = new RoundTripEstimator();
+  final SlowLineAllowance slowLine;
 
-  Deadlines(Clock clock, RoundTripEstimator roundTrip) {
+  private final Clock clock;
+  private long flappingUntilMillis = Long.MIN_VALUE;
+  private long listeningSinceMillis = Long.MIN_VALUE;
+  private long excusedUntilMillis = Long.MIN_VALUE;
+  private boolean wasExcused;
+
+  Deadlines(Clock clock) {
     this.clock = clock;
-    this.roundTrip = roundTrip;
+    slowLine = new SlowLineAllowance(clock);
   }
 
-  /// The laptop has left a node for missing a deadline.
-  void onMoved() {
-    moves = isFlapping() ? Math.min(moves + 1, MAX_DOUBLINGS) : 0;
-    movedAtMillis = clock.nowMillis();
+  void onLeaving(NodeConnection node) {
+    if (!node.isClosed()) {
+      flappingUntilMillis = clock.nowMillis() + FLAPPING_MILLIS;
+      slowLine.onGivingUp(node);
+    }
   }
 
   /// After a stall of its own, the laptop first reads the answers that have queued meanwhile. It
   /// does so only once in a row, so that a process that is always late still fails over.
-  void onTimer(long lateMillis, boolean isTroubled) {
-    excused = lateMillis > STALL_MILLIS && !excused && !isTroubled;
-    if (excused) {
-      excusedUntilMillis = clock.nowMillis() + Math.min(lateMillis, roundTrip.timeoutMillis());
+  void onTimer(long lateMillis, boolean isTroubled, @Nullable NodeConnection node) {
+    boolean hasStalled = lateMillis > STALL_MILLIS;
+    listeningSinceMillis = hasStalled ? clock.nowMillis() : listeningSinceMillis;
+    wasExcused = hasStalled && !wasExcused && !isTroubled;
+    if (wasExcused && node != null) {
+      excusedUntilMillis = clock.nowMillis() + Math.min(lateMillis, timeoutMillis(node));
     }
   }
 
-  /// When what `connection` has owed since `sinceMillis` will be late.
-  long lateAtMillis(@Nullable NodeConnection connection, long sinceMillis) {
-    return after(
-        sinceMillis, connection != null && connection.isClosed() ? 0 : roundTrip.lateMillis());
+  /// When what `node` has owed since `sinceMillis` will be late.
+  long lateAtMillis(NodeConnection node, long sinceMillis) {
+    return after(sinceMillis, node.isClosed() ? 0 : roundTrip.lateMillis());
   }
 
-  /// When what `connection` has owed since `sinceMillis` will be overdue.
-  long overdueAtMillis(@Nullable NodeConnection connection, long sinceMillis) {
-    return after(sinceMillis, timeoutMillis(connection));
+  /// When what `node` has owed since `sinceMillis` will be overdue.
+  long overdueAtMillis(NodeConnection node, long sinceMillis) {
+    return after(sinceMillis, timeoutMillis(node));
   }
 
-  /// When `connection`, which has been suspected and silent since `sinceMillis`, will have stopped.
-  long stoppedAtMillis(NodeConnection connection, long sinceMillis) {
-    return after(sinceMillis, timeoutMillis(connection) + STOPPED_MILLIS);
+  /// As [#overdueAtMillis], but only after the laptop has itself been listening for that long. One
+  /// that is short of CPU must not ask for a second stream, which would slow it further.
+  long insistAtMillis(NodeConnection node, long sinceMillis) {
+    return overdueAtMillis(node, Math.max(sinceMillis, listeningSinceMillis));
   }
 
-  long stuckAtMillis(NodeConnection connection) {
-    long leastMillis = timeoutMillis() + (connection.isOnlyBusy() ? OVERLOADED_MILLIS : 0);
+  /// A busy node may be slow to answer, but it must still hear. So it too is pinged.
+  long busyPingAtMillis(NodeConnection node) {
+    return node.offerGapMillis() > 0 ? after(node.waitingSinceMillis(), BEAT_MILLIS) : NEVER;
+  }
+
+  /// @param suspectedAtMillis since when the standby has suspected `node`, which has been silent
+  /// @param unservedSinceMillis since when a story has needed more than a stand-in can give
+  long stoppedAtMillis(NodeConnection node, long suspectedAtMillis, long unservedSinceMillis) {
+    long since = Math.max(suspectedAtMillis, node.afterDownload(unservedSinceMillis));
+    return Math.max(after(overdueAtMillis(node, since), STOPPED_MILLIS), flappingUntilMillis);
+  }
+
+  long stuckAtMillis(NodeConnection node) {
+    long leastMillis = roundTrip.timeoutMillis() + (node.isOnlyBusy() ? OVERLOADED_MILLIS : 0);
     long stuckAt = NEVER;
-    for (NodeConnection.Stream stream : connection.streams()) {
-      long since = connection.afterDownload(stream.waitingSinceMillis());
+    for (NodeConnection.Stream stream : node.streams()) {
+      long since = node.afterDownload(stream.waitingSinceMillis());
+      boolean isHurried = since >= flappingUntilMillis && stream.awaitsLargeEdit();
       long allowedMillis =
-          (stream.awaitsLargeEdit() ? LARGE_EDIT_STUCK_MILLIS : STUCK_MILLIS)
-              + roundTrip.usualMillis();
+          (isHurried ? LARGE_EDIT_STUCK_MILLIS : STUCK_MILLIS) + roundTrip.usualMillis();
       stuckAt = Math.min(stuckAt, after(since, Math.max(allowedMillis, leastMillis)));
     }
     return stuckAt;
   }
 
-  long deadAtMillis(NodeConnection connection) {
-    return after(connection.deadAtMillis(), 0);
+  /// When the unanswered ping of `node` will be a bad sign.
+  long doubtfulAtMillis(NodeConnection node) {
+    return after(node.pingedSinceMillis(), BEAT_MILLIS + 2 * roundTrip.usualMillis());
   }
 
-  private long timeoutMillis(@Nullable NodeConnection connection) {
-    if (connection == null || !connection.isOnlyBusy()) {
-      return timeoutMillis();
+  /// When `node` will look dead in one direction or the other: a heartbeat is well overdue, or a
+  /// ping has gone unanswered for three beats. After a cut, TCP may resume one direction half a
+  /// minute before the other.
+  long deadAtMillis(NodeConnection node) {
+    if (node.isClosed()) {
+      return node.closedAtMillis();
     }
-    return timeoutMillis() + (connection.isOverloaded() ? OVERLOADED_MILLIS : BUSY_MILLIS);
+    long allowedMillis = PONG_MILLIS + 2 * roundTrip.usualMillis();
+    long pongMillis =
+        node.offerGapMillis() > 0 ? MAX_PONG_MILLIS : Math.min(allowedMillis, MAX_PONG_MILLIS);
+    long silenceMillis =
+        Math.max(
+            Protocol.HEARTBEAT_MILLIS + Math.min(allowedMillis - BEAT_MILLIS, 4 * BEAT_MILLIS),
+            node.offerGapMillis() + allowedMillis + slowLine.forSilenceMillis());
+    return Math.min(
+        after(node.silentSinceMillis(), silenceMillis),
+        after(node.afterDownload(node.pingedSinceMillis()), node.uploadMillis() + pongMillis));
   }
 
-  private long timeoutMillis() {
-    return Math.min(roundTrip.timeoutMillis() << (isFlapping() ? moves : 0), MAX_TIMEOUT_MILLIS);
+  boolean isAlive(NodeConnection node) {
+    return clock.nowMillis() < deadAtMillis(node);
   }
 
-  private boolean isFlapping() {
-    return clock.nowMillis() - movedAtMillis < FLAPPING_MILLIS;
+  private long timeoutMillis(NodeConnection node) {
+    long busyMillis = node.isOverloaded() ? OVERLOADED_MILLIS : BUSY_MILLIS;
+    return roundTrip.timeoutMillis() + (node.isOnlyBusy() ? busyMillis : 0);
   }
 
   private long after(long sinceMillis, long allowedMillis) {

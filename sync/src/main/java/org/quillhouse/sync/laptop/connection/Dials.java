@@ -7,18 +7,21 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 
-/// The connections that no node has welcomed yet, and when the next one is due.
+/// The connections that no node has welcomed yet, and how soon another may be dialled.
 ///
 /// A dial may hang for ever, so a slow one is raced by another, as in Happy Eyeballs. One that
-/// fails is repeated with exponential backoff. Either way, a dial is due at least once a second.
+/// fails is repeated with exponential backoff. Either way, the next may follow within a second.
 final class Dials {
-  static final long LONGEST_GAP_MILLIS = 1_000;
+  static final long TIMEOUT_MILLIS = 10_000;
+
+  private static final long LONGEST_GAP_MILLIS = 1_000;
 
   /// How long a dial has before a second is raced against it. The wait doubles with each.
   private static final long RACE_MILLIS = 200;
 
-  private static final long TIMEOUT_MILLIS = 10_000;
-  private static final int MAX_RACING = 4;
+  /// After many failures, Chromium holds each dial back for up to five seconds. With fewer places,
+  /// most would be hung up on before they had begun.
+  private static final int MAX_RACING = 8;
 
   private final Clock clock;
   private final RandomGenerator random;
@@ -27,11 +30,7 @@ final class Dials {
   private final Function<String, NodeConnection> connect;
   private final List<NodeConnection> racing = new ArrayList<>();
 
-  /// A dial made on a node's advice. It is tried once, and nothing waits for it.
-  private @Nullable NodeConnection advised;
-
   private int failures;
-  private long lastAtMillis;
   private long nextAtMillis;
 
   Dials(
@@ -55,38 +54,27 @@ final class Dials {
     return racing.stream().anyMatch(dial -> nodeChooser.leadsTo(dial.url(), node));
   }
 
-  boolean isAdvised(NodeConnection connection) {
-    return connection == advised;
-  }
-
-  boolean hasAdvised() {
-    return advised != null;
-  }
-
   long nextAtMillis() {
     return nextAtMillis;
   }
 
-  void dialNextIn(long millis) {
-    nextAtMillis = clock.nowMillis() + millis;
-  }
-
-  /// However long the next try for a standby was to wait, a connection is needed now.
-  void hurry() {
-    nextAtMillis = Math.min(nextAtMillis, lastAtMillis + LONGEST_GAP_MILLIS);
+  void startOver() {
+    hangUp();
+    failures = 0;
+    nextAtMillis = clock.nowMillis();
   }
 
   /// The first server is the user's choice, so it gets the longest start.
   void dialFirst() {
-    failures = 0;
+    startOver();
     add(nodeChooser.first(clock.nowMillis()));
-    dialNextIn(LONGEST_GAP_MILLIS);
+    nextAtMillis += LONGEST_GAP_MILLIS;
   }
 
   /// Races a dial to `url` against the others. With no URL, it only waits for the next turn.
   void race(@Nullable String url) {
-    lastAtMillis = clock.nowMillis();
-    if (isRacing() && lastAtMillis - racing.getFirst().dialledAtMillis() >= TIMEOUT_MILLIS) {
+    long now = clock.nowMillis();
+    if (isRacing() && now - racing.getFirst().dialledAtMillis() >= TIMEOUT_MILLIS) {
       racing.removeFirst().close();
     } else if (racing.size() == MAX_RACING) {
       // The oldest is spared: on a slow line it is the nearest to being done.
@@ -99,20 +87,7 @@ final class Dials {
       }
       add(url);
     }
-    dialNextIn(gap - random.nextLong(gap / 4));
-  }
-
-  void dialAdvised(String url) {
-    hangUpAdvised();
-    NodeConnection connection = connect.apply(url);
-    advised = connection;
-    clock.schedule(
-        TIMEOUT_MILLIS,
-        () -> {
-          if (advised == connection) {
-            hangUpAdvised();
-          }
-        });
+    nextAtMillis = now + gap - (long) (random.nextDouble() * gap / 4);
   }
 
   /// When a partition heals, every dial that it held up connects, for every laptop at once. So the
@@ -122,51 +97,44 @@ final class Dials {
     if (racing.contains(connection) && !connecting.isEmpty()) {
       connecting.forEach(NodeConnection::close);
       racing.removeAll(connecting);
-      dialNextIn(LONGEST_GAP_MILLIS);
+      nextAtMillis = clock.nowMillis() + LONGEST_GAP_MILLIS;
     }
   }
 
-  /// The dial has been welcomed, or has ended and need not be repeated soon.
-  void remove(NodeConnection connection) {
+  /// @param isStandby the next dial then waits, since this standby may be no good either
+  void onWelcomed(NodeConnection connection, boolean isStandby) {
     racing.remove(connection);
-    if (connection == advised) {
-      advised = null;
-    }
+    hangUp();
+    nextAtMillis = clock.nowMillis() + (isStandby ? LONGEST_GAP_MILLIS : 0);
   }
 
-  void onFailed(NodeConnection connection) {
-    remove(connection);
-    failures++;
-    long soon = clock.nowMillis() + backoffMillis();
-    nextAtMillis = isRacing() ? Math.min(nextAtMillis, soon) : soon;
+  /// @param isUrgent whether the laptop needs another node now
+  void onFailed(NodeConnection connection, boolean isUrgent) {
+    racing.remove(connection);
+    if (isUrgent) {
+      failures++;
+      backOff();
+    }
   }
 
   /// The laptop's only connection has ended. If that was soon after its welcome, it is a failure.
   void onLost(NodeConnection connection) {
     boolean wasBrief = clock.nowMillis() - connection.welcomedAtMillis() < LONGEST_GAP_MILLIS;
     failures = wasBrief ? failures + 1 : 0;
-    if (isRacing()) {
-      hurry();
-    } else {
-      dialNextIn(backoffMillis());
+    if (!isRacing()) {
+      backOff();
     }
   }
 
-  long backoffMillis() {
-    long most = Math.min(LONGEST_GAP_MILLIS, 2L << Math.min(failures, 9));
-    return most - random.nextLong(most / 2);
-  }
-
-  void hangUpRacing() {
+  void hangUp() {
     racing.forEach(NodeConnection::close);
     racing.clear();
   }
 
-  void hangUpAdvised() {
-    if (advised != null) {
-      advised.close();
-      advised = null;
-    }
+  private void backOff() {
+    long most = Math.min(LONGEST_GAP_MILLIS, 2L << Math.min(failures, 9));
+    long atMillis = clock.nowMillis() + most - (long) (random.nextDouble() * most / 2);
+    nextAtMillis = isRacing() ? Math.min(nextAtMillis, atMillis) : atMillis;
   }
 
   private void add(String url) {

@@ -108,7 +108,7 @@ public final class NodeChooser {
         best.add(url);
       }
     }
-    return best.isEmpty() ? null : best.get(random.nextInt(best.size()));
+    return best.isEmpty() ? null : best.get((int) (random.nextDouble() * best.size()));
   }
 
   /// The own URL of the node with this name, if it may be dialled and its rack is not in doubt.

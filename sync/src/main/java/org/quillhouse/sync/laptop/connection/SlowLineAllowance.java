@@ -58,10 +58,13 @@ final class SlowLineAllowance {
     }
   }
 
+  /// A ping that waited behind the transfer keeps the allowance until it is answered.
   void endIfNeedless(NodeConnection current) {
-    long unneededMillis = clock.nowMillis() - neededAtMillis;
-    if (millis > 0 && unneededMillis > (current.isTransferring() ? LONGEST_MILLIS : PAUSE_MILLIS)) {
-      millis = 0;
+    if (millis > 0) {
+      boolean isNeeded = current.isTransferring() || current.awaitsPong();
+      if (clock.nowMillis() - neededAtMillis > (isNeeded ? LONGEST_MILLIS : PAUSE_MILLIS)) {
+        millis = 0;
+      }
     }
   }
 

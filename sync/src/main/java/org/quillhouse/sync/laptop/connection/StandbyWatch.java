@@ -15,7 +15,7 @@ import org.quillhouse.text.edit.Edit;
 ///
 /// A key whose acknowledgement is late is *hedged*: offered here too. That costs one packet, since
 /// the standby reads it only if it suspects the current node. If a whole timeout then passes, the
-/// laptop *insists* that it stand in, within a [HedgeBudget].
+/// laptop *insists* that it stand in.
 ///
 /// A reader insists too, if the standby has told her to expect an edit and neither node sends any.
 final class StandbyWatch {
@@ -28,7 +28,7 @@ final class StandbyWatch {
   private final NodeConnection current;
   private final NodeConnection standby;
   private final NodeConnection.Stream stream;
-  private final HedgeBudget budget;
+  private final Failover failover;
   private final int number;
 
   /// Each of these two names a wait for the current node by when it began.
@@ -42,16 +42,12 @@ final class StandbyWatch {
   private long refusedAtMillis = NEVER;
 
   StandbyWatch(
-      Clock clock,
-      NodeConnection current,
-      NodeConnection standby,
-      NodeConnection.Stream stream,
-      HedgeBudget budget) {
+      Clock clock, NodeConnection current, NodeConnection standby, NodeConnection.Stream stream) {
     this.clock = clock;
     this.current = current;
     this.standby = standby;
     this.stream = stream;
-    this.budget = budget;
+    failover = standby.failover();
     number = standby.addWatch(this::onReply);
     standby.send(new Request.Watch(number, stream.story(), current.node()));
   }
@@ -71,11 +67,6 @@ final class StandbyWatch {
     return suspectedAtMillis >= current.heardAtMillis() ? suspectedAtMillis : NEVER;
   }
 
-  /// Since when the standby has had the story expect an edit in vain, or `NEVER`.
-  long expectingSinceMillis() {
-    return expectedAtMillis >= current.heardAtMillis() ? expectedAtMillis : NEVER;
-  }
-
   /// Since when the story has needed more than a stand-in can give, or `NEVER`.
   long unservedSinceMillis() {
     if (gapAtMillis >= current.heardAtMillis()) {
@@ -91,35 +82,49 @@ final class StandbyWatch {
     standby.send(new Request.More(number));
   }
 
-  /// When the standby, if it is busy, will take the next offer.
-  long mayHedgeAtMillis() {
-    return hedgedAtMillis + standby.offerGapMillis();
+  /// Insists if the standby has had the story expect an edit in vain. One timeout is for the edit,
+  /// and one for the ping that follows. Returns when to look again.
+  long askForExpectedEdit() {
+    long pingAt =
+        failover.deadlines.overdueAtMillis(current, current.afterDownload(expectingSinceMillis()));
+    long insistAt = failover.deadlines.insistAtMillis(current, pingAt);
+    if (clock.nowMillis() < insistAt) {
+      return insistAt;
+    }
+    insist();
+    return NEVER;
   }
 
-  /// Offers all unacknowledged keys, unless the last such offer is still to be answered.
-  void hedge(boolean mayInsist) {
+  /// From `lateAtMillis`, offers all unacknowledged keys, unless the last such offer is still to be
+  /// answered. Returns when to look again.
+  long hedge(long lateAtMillis) {
+    long now = clock.nowMillis();
+    long hedgeAt = Math.max(lateAtMillis, hedgedAtMillis + standby.offerGapMillis());
+    if (now < hedgeAt) {
+      return hedgeAt;
+    }
+    long insistAt = failover.deadlines.insistAtMillis(current, lateAtMillis);
     long since = stream.waitingSinceMillis();
     boolean isUnanswered = hedgedSinceMillis == since;
-    boolean beginsToInsist = mayInsist && insistedSinceMillis != since && budget.hasCredit();
-    if (refusedAtMillis != NEVER || (isUnanswered && !beginsToInsist)) {
-      return;
+    boolean beginsToInsist = now >= insistAt && insistedSinceMillis != since;
+    boolean hasNews = refusedAtMillis == NEVER && (!isUnanswered || beginsToInsist);
+    List<Edit> edits = hasNews ? stream.unacknowledgedKeys() : List.of();
+    if (!edits.isEmpty()) {
+      if (!isUnanswered || now >= hedgedAtMillis + KEPT_MILLIS) {
+        hedgedSinceMillis = since;
+        hedgedAtMillis = now;
+        standby.send(new Request.Offer(number, true, Batch.encode(edits)));
+      }
+      if (beginsToInsist || insistedSinceMillis == since) {
+        insistedSinceMillis = since;
+        insist();
+      }
     }
-    List<Edit> edits = stream.unacknowledgedKeys();
-    if (edits.isEmpty()) {
-      return;
-    }
-    if (beginsToInsist) {
-      budget.spend();
-      insistedSinceMillis = since;
-    }
-    if (!isUnanswered || clock.nowMillis() >= hedgedAtMillis + KEPT_MILLIS) {
-      hedgedSinceMillis = since;
-      hedgedAtMillis = clock.nowMillis();
-      standby.send(new Request.Offer(number, true, Batch.encode(edits)));
-    }
-    if (insistedSinceMillis == since) {
-      insist();
-    }
+    return now < insistAt ? insistAt : NEVER;
+  }
+
+  private long expectingSinceMillis() {
+    return expectedAtMillis >= current.heardAtMillis() ? expectedAtMillis : NEVER;
   }
 
   private void onReply(Reply.OnSubscription reply) {
@@ -128,7 +133,7 @@ final class StandbyWatch {
       case Reply.Suspected _ -> {
         suspectedAtMillis = Math.min(now, suspectedAtMillis());
         expectedAtMillis = Math.min(now, expectingSinceMillis());
-        standby.failover().reviewBy(now);
+        failover.reviewNow();
       }
       case Reply.Edits edits -> {
         expectedAtMillis = Long.MIN_VALUE;
@@ -138,10 +143,8 @@ final class StandbyWatch {
       }
       case Reply.Saved(_, var acks) -> {
         hedgedSinceMillis = NEVER;
-        if (insistedSinceMillis != NEVER && insistedSinceMillis == stream.waitingSinceMillis()) {
-          budget.refund();
-        }
-        standby.failover().onSavedByStandby();
+        failover.watches.onSaved();
+        failover.reviewNow();
         stream.onSavedByStandby(acks);
       }
       case Reply.Nearer _ -> onGap(now);
@@ -149,7 +152,7 @@ final class StandbyWatch {
       // Whatever is wrong, the current node says so too if it matters.
       default -> {
         refusedAtMillis = Math.min(refusedAtMillis, now);
-        standby.failover().reviewBy(now);
+        failover.reviewNow();
       }
     }
   }
@@ -157,7 +160,7 @@ final class StandbyWatch {
   private void onGap(long now) {
     if (gapAtMillis < current.heardAtMillis()) {
       gapAtMillis = now;
-      standby.failover().reviewBy(now);
+      failover.reviewNow();
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.quillhouse.sync.laptop.connection.NodeConnection.NEVER;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 
 /// The [StandbyWatch] of each story on the current connection, and what they show together.
@@ -13,16 +14,27 @@ final class Watches {
 
   private final Clock clock;
   private final Deadlines deadlines;
-  private final HedgeBudget budget = new HedgeBudget();
   private final Map<NodeConnection.Stream, StandbyWatch> watches = new LinkedHashMap<>(2);
+  private long savedAtMillis = Long.MIN_VALUE;
+  private boolean isLate;
 
   Watches(Clock clock, Deadlines deadlines) {
     this.clock = clock;
     this.deadlines = deadlines;
   }
 
-  void onAcknowledged() {
-    budget.onAcknowledged();
+  /// Whether any story's next keys should go to the standby at once.
+  boolean isLate() {
+    return isLate;
+  }
+
+  /// Whether the standby has acknowledged keys since then.
+  boolean hasSavedSince(long millis) {
+    return savedAtMillis >= millis;
+  }
+
+  void onSaved() {
+    savedAtMillis = clock.nowMillis();
   }
 
   void end(NodeConnection.Stream stream) {
@@ -32,40 +44,28 @@ final class Watches {
     }
   }
 
-  /// Opens the watches that are due and hedges late keys. Returns when to do so again.
+  /// Opens the watches that are due, and has each do its work. Returns when to do so again.
   ///
   /// @param isStaying false for a standby that is about to be replaced, and need not load a story
   long review(NodeConnection current, NodeConnection standby, boolean isStaying) {
     long now = clock.nowMillis();
     boolean watchAll = isStaying && current.streams().size() <= MAX_WATCHED_STORIES;
     long nextAt = NEVER;
+    isLate = current.isClosed();
     for (NodeConnection.Stream stream : current.streams()) {
       long since = current.afterDownload(stream.waitingSinceMillis());
-      boolean isOverdue = now >= deadlines.overdueAtMillis(current, since);
       StandbyWatch watch = watches.get(stream);
       if (watch == null || !watch.isGoodFor(standby)) {
         end(stream);
-        if (!isOverdue && !(watchAll && stream.isLive())) {
+        if (now < deadlines.overdueAtMillis(current, since) && !(watchAll && stream.isLive())) {
           continue;
         }
-        watch = new StandbyWatch(clock, current, standby, stream, budget);
+        watch = new StandbyWatch(clock, current, standby, stream);
         watches.put(stream, watch);
       }
-      long hedgeAt = Math.max(deadlines.lateAtMillis(current, since), watch.mayHedgeAtMillis());
-      long insistAt = deadlines.overdueAtMillis(current, deadlines.lateAtMillis(current, since));
-      if (now >= hedgeAt) {
-        watch.hedge(now >= insistAt);
-      }
-      nextAt = Math.min(nextAt, now < hedgeAt ? hedgeAt : now < insistAt ? insistAt : NEVER);
-      // One timeout is for the edit, and one for the ping that follows.
-      long pingAt =
-          deadlines.overdueAtMillis(current, current.afterDownload(watch.expectingSinceMillis()));
-      long askAt = deadlines.overdueAtMillis(current, pingAt);
-      if (now >= askAt) {
-        watch.insist();
-      } else {
-        nextAt = Math.min(nextAt, askAt);
-      }
+      long lateAt = deadlines.lateAtMillis(current, since);
+      isLate |= now >= lateAt;
+      nextAt = Math.min(nextAt, Math.min(watch.hedge(lateAt), watch.askForExpectedEdit()));
     }
     return nextAt;
   }
@@ -80,17 +80,19 @@ final class Watches {
     return at;
   }
 
-  /// Since when any story has needed more than `standby` can give by standing in, or `NEVER`.
-  long unservedSinceMillis(NodeConnection current, NodeConnection standby) {
+  /// Since when the laptop has needed more than `standby` can give by standing in, or `NEVER`.
+  long unservedSinceMillis(NodeConnection current, @Nullable NodeConnection standby) {
+    if (standby == null || !deadlines.isAlive(standby) || current.streams().isEmpty()) {
+      return current.heardAtMillis();
+    }
     long since = NEVER;
     for (NodeConnection.Stream stream : current.streams()) {
       StandbyWatch watch = watches.get(stream);
-      since =
-          Math.min(
-              since,
-              watch != null && watch.isGoodFor(standby)
-                  ? watch.unservedSinceMillis()
-                  : current.heardAtMillis());
+      if (watch == null || !watch.isGoodFor(standby)) {
+        since = Math.min(since, current.heardAtMillis());
+      } else {
+        since = Math.min(since, watch.unservedSinceMillis());
+      }
     }
     return since;
   }

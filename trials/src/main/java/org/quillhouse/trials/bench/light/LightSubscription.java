@@ -120,7 +120,7 @@ final class LightSubscription implements NodeConnection.Stream {
       case Reply.Reopen _ -> use.subscribe();
       case Reply.Elsewhere _ -> {
         elsewhereUntilMillis = clock.nowMillis() + ELSEWHERE_MILLIS;
-        connection.failover().reviewBy(clock.nowMillis());
+        connection.failover().reviewNow();
       }
       case Reply.Presences _, Reply.SignedOff _ -> {}
       // Forks, restores and archivings are no part of any benchmark.
@@ -222,7 +222,7 @@ final class LightSubscription implements NodeConnection.Stream {
   private void onLive(List<Author> authors) {
     streamAuthors = authors;
     elsewhereUntilMillis = 0;
-    connection.failover().reviewBy(clock.nowMillis());
+    connection.failover().reviewNow();
     use.onLive();
   }
 

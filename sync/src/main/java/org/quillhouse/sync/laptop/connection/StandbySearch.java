@@ -5,21 +5,21 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 
-/// Where a laptop should have its standby, and how long to wait between tries for one.
+/// Where a laptop looks for a standby, and when.
 ///
 /// A good standby is in another rack than the current node, and is the home that that node
 /// recommends, if any.
 ///
 /// When a rack fails, two laptops in three lose a standby at once. Their handshakes would cost the
-/// other racks more than the failure itself, so each laptop waits for a *turn* of its own.
-final class StandbyChooser {
+/// other racks more than the failure itself, so each laptop then waits for a *turn* of its own.
+final class StandbySearch {
   /// A try comes after one to three times this, so a short-lived script makes none. Each doubles
   /// it.
   private static final long DELAY_MILLIS = 500;
 
   private static final int MAX_DOUBLINGS = 7;
   private static final long FIRST_TURN_MILLIS = 1_000;
-  private static final long LAST_TURN_MILLIS = 6_000;
+  private static final long TURNS_MILLIS = 5_000;
 
   /// A load balancer picks the wrong rack one time in three, so that is no reason to slow down.
   /// After this many in a row, it is probably a proxy for one node.
@@ -29,18 +29,17 @@ final class StandbyChooser {
   private final RandomGenerator random;
   private final NodeChooser nodeChooser;
   private final Dials dials;
-  private final long turnMillis;
   private List<String> homes = List.of();
   private int tries;
   private int wrongRacks;
+  private long tryAtMillis;
   private long turnAtMillis = Long.MIN_VALUE;
 
-  StandbyChooser(Clock clock, RandomGenerator random, NodeChooser nodeChooser, Dials dials) {
+  StandbySearch(Clock clock, RandomGenerator random, NodeChooser nodeChooser, Dials dials) {
     this.clock = clock;
     this.random = random;
     this.nodeChooser = nodeChooser;
     this.dials = dials;
-    turnMillis = random.nextLong(FIRST_TURN_MILLIS, LAST_TURN_MILLIS);
   }
 
   List<String> homes() {
@@ -63,26 +62,24 @@ final class StandbyChooser {
     return home != null && !home.equals(standby.node());
   }
 
-  /// The URL to try next, or null if there is no other node.
-  @Nullable String choose(NodeConnection current) {
+  /// The more trouble the current node is in, the less the next try waits for.
+  long nextAtMillis(FailoverState state) {
+    if (state == FailoverState.LEAVING) {
+      return Long.MIN_VALUE;
+    }
+    boolean mayHurry = state.isTroubled() && (tries == 0 || dials.isRacing());
+    return mayHurry ? turnAtMillis : Math.max(tryAtMillis, turnAtMillis);
+  }
+
+  /// @param current the node to avoid, or null if any will do
+  void dial(@Nullable NodeConnection current) {
     long now = clock.nowMillis();
-    String home = bestHome(current);
+    String home = current == null ? null : bestHome(current);
     String url = home == null ? null : nodeChooser.ifTrusted(home, now).orElse(null);
-    return url != null ? url : nodeChooser.choose(homes, current.node(), now);
-  }
-
-  long delayMillis() {
-    long least = DELAY_MILLIS << Math.min(tries, MAX_DOUBLINGS);
-    return least + random.nextLong(2 * least);
-  }
-
-  /// Whether an overdue answer is reason to try at once.
-  boolean mayHurry() {
-    return tries == 0 && clock.nowMillis() >= turnAtMillis;
-  }
-
-  void onTry() {
+    String except = current == null ? null : current.node();
+    dials.race(url != null ? url : nodeChooser.choose(homes, except, now));
     tries++;
+    putOffNextTry();
   }
 
   void onFound(NodeConnection standby, NodeConnection current) {
@@ -91,22 +88,32 @@ final class StandbyChooser {
     } else {
       tries = ++wrongRacks < MAX_WRONG_RACKS ? 0 : MAX_DOUBLINGS;
     }
+    putOffNextTry();
+  }
+
+  /// `standby` has ended, or has taken a failed node's place. If it was brief, the delays go on
+  /// growing.
+  void onLost(NodeConnection standby) {
+    long now = clock.nowMillis();
+    if (now - standby.welcomedAtMillis() >= Deadlines.FLAPPING_MILLIS) {
+      startOver();
+    }
+    turnAtMillis = now + FIRST_TURN_MILLIS + (long) (random.nextDouble() * TURNS_MILLIS);
+  }
+
+  void onMoved() {
+    tries = 0;
+    putOffNextTry();
   }
 
   void startOver() {
     tries = 0;
+    tryAtMillis = clock.nowMillis();
   }
 
-  /// The standby has closed, or become current. Returns how long to wait before the next try.
-  long onLost() {
-    turnAtMillis = clock.nowMillis() + Math.max(turnMillis, delayMillis());
-    return turnAtMillis - clock.nowMillis();
-  }
-
-  /// When to replace a standby that looks dead from `deadAtMillis`, unless it has answered by then.
-  /// Its silence has taken two seconds to notice, so these turns are packed into one.
-  long replaceAtMillis(long deadAtMillis) {
-    return deadAtMillis + (turnMillis - FIRST_TURN_MILLIS) / 5;
+  private void putOffNextTry() {
+    long least = DELAY_MILLIS << Math.min(tries, MAX_DOUBLINGS);
+    tryAtMillis = clock.nowMillis() + least + (long) (random.nextDouble() * 2 * least);
   }
 
   /// The first recommended home that may be dialled, and is in another rack than `current`.
