@@ -9,4 +9,4 @@ Marking each such part in the text, as is done for figures that touch, would mar
 
 **Test.** `firefox.test.ts`, "a price that a style sheet struck out", through a real Firefox's clipboard.
 
-**Cost.** Most pastes from a web page in Firefox get the notice. The words are still saved as plain ones until the user acts, which docs/limits.md says.
+**Cost.** Most pastes from a web page in Firefox get the notice. The words are still saved as plain ones until the user acts, which docs/editor.md says.

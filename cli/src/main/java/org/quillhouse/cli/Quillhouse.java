@@ -14,6 +14,8 @@ import org.quillhouse.cli.delivery.DeliverCommand;
 import org.quillhouse.cli.delivery.ProviderCommand;
 import org.quillhouse.cli.laptops.LaptopsCommand;
 import org.quillhouse.cli.scripts.CatCommand;
+import org.quillhouse.cli.scripts.ExportCommand;
+import org.quillhouse.cli.scripts.ImportCommand;
 import org.quillhouse.cli.scripts.PutCommand;
 import org.quillhouse.cli.scripts.TailCommand;
 import org.quillhouse.node.config.Build;
@@ -55,6 +57,8 @@ import picocli.CommandLine.ScopeType;
       CatCommand.class,
       PutCommand.class,
       TailCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
       LaptopsCommand.class,
       ReplayCommand.class,
     })

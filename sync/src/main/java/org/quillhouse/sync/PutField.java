@@ -3,6 +3,7 @@ package org.quillhouse.sync;
 import java.util.List;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 
 /// The story's field in which scripts' writes leave the steps that are not text.
@@ -18,6 +19,9 @@ public final class PutField {
 
   /// How the opening of a PUT begins. That of any other write is empty.
   public static final String PRECONDITION = "replaces ";
+
+  /// How the request in the record of a whole story's PUT begins.
+  public static final String IMPORT = "import-";
 
   /// Release 0.3.0 stored this as the request of a write that it refused.
   private static final String WOKEN = "woken";
@@ -76,6 +80,13 @@ public final class PutField {
   /// The step with which a write begins the next ledger of that part's turns.
   public static String newLedger(String part) {
     return "ledger " + part;
+  }
+
+  /// Whether it begins the transaction that made a whole story.
+  public static boolean isImport(Edit edit) {
+    return edit instanceof Edit.Field step
+        && isStep(step)
+        && step.value().startsWith(recordPrefix(Section.BODY.fieldName()) + IMPORT);
   }
 
   public static boolean isRecord(Edit.Field change, String part) {

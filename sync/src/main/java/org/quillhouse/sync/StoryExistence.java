@@ -25,8 +25,14 @@ public final class StoryExistence {
       return true;
     }
     List<Edit.Field> fields = story.fieldChanges();
-    return fields.stream().anyMatch(it -> !it.name().equals(PutField.NAME) || PutField.isRecord(it))
-        || hasEmptyPut(fields);
+    return fields.stream().anyMatch(StoryExistence::makesAStory) || hasEmptyPut(fields);
+  }
+
+  /// A note on an embargo is saved ahead of the transaction that sets it.
+  private static boolean makesAStory(Edit.Field change) {
+    return PutField.isStep(change)
+        ? PutField.isRecord(change)
+        : !change.author().user().equals(Embargoes.NOTE_USER);
   }
 
   /// Release 0.1.0 stored a put of the empty text as an arrival that does not follow a change.

@@ -26,7 +26,7 @@ public enum StoryState {
 
   public static final String FIELD = "state";
 
-  private static final String SPIKE = "spike";
+  public static final String SPIKE = "spike";
   private static final String UNSPIKE = "unspike ";
   private static final String TAKE_BACK = "draft ";
 

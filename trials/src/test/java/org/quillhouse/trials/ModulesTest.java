@@ -78,6 +78,7 @@ class ModulesTest {
           "node.signoff.item",
           "node.access",
           "node.put",
+          "node.ninjs",
           "node.topics",
           "node.ledger",
           "node.api",

@@ -1,71 +1,16 @@
 package org.quillhouse.cli.scripts;
 
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.quillhouse.cli.common.DurationConverter;
-import org.quillhouse.cli.common.FolderOption;
-import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.UserRole;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
-/// How a command is told its [StoryTarget]. A token comes through the environment, where `ps` does
-/// not show it.
-final class TargetOptions {
-  private static final String TOKEN = "QUILLHOUSE_TOKEN";
-
-  @Spec(Spec.Target.MIXEE)
-  CommandSpec spec;
-
+/// How a command about one story is told its [StoryTarget].
+final class TargetOptions extends ServerOptions {
   @Parameters(index = "0", paramLabel = "STORY")
   String story;
 
-  @Option(
-      names = "--server",
-      paramLabel = "URL",
-      description = "A node or a load balancer; may be repeated. The token is $" + TOKEN + ".")
-  List<String> servers = List.of();
-
-  @Option(names = "--ca", paramLabel = "FILE", description = "With --server: the authority.")
-  @Nullable Path ca;
-
-  @Mixin FolderOption dir;
-
-  @Option(names = "--user", paramLabel = "NAME", description = "With --dir: who (script).")
-  String user = "script";
-
-  @Option(
-      names = "--timeout",
-      paramLabel = "TIME",
-      converter = DurationConverter.class,
-      description = "How long to wait for the cluster (60s). Finding the reason may add 5s.")
-  Duration timeout = Duration.ofMinutes(1);
-
   StoryTarget target() {
     require(Names.isValid(story), "a story's id is " + Names.RULE);
-    if (servers.isEmpty()) {
-      require(Tokens.isValidUser(user), "a user's name is " + Tokens.USER_RULE);
-      return StoryTarget.in(dir.folder(), story, user, UserRole.REPORTER);
-    }
-    String token = System.getenv().getOrDefault(TOKEN, "").strip();
-    require(!token.isEmpty(), "--server needs a token in " + TOKEN);
-    try {
-      return StoryTarget.at(servers, ca, story, token);
-    } catch (IllegalArgumentException e) {
-      throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
-    }
-  }
-
-  void require(boolean condition, String otherwise) {
-    if (!condition) {
-      throw new ParameterException(spec.commandLine(), otherwise);
-    }
+    return target(story, UserRole.REPORTER);
   }
 }

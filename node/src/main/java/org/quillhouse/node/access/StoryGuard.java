@@ -25,6 +25,7 @@ public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories arch
           "GET access",
           "PUT access",
           "DELETE access",
+          "PUT story",
           "PUT text",
           "PATCH text",
           "PUT headline",
@@ -35,7 +36,8 @@ public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories arch
     if (action == null || !route.pattern().contains("{story}")) {
       return route;
     }
-    String what = route.pattern().substring(route.pattern().lastIndexOf('/') + 1);
+    String what =
+        route.pattern().substring(route.pattern().lastIndexOf('/') + 1).replace("{story}", "story");
     return route.answeredBy(request -> {
       refuseIfArchived(request, action);
       try {

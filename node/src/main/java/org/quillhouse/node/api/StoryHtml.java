@@ -29,8 +29,7 @@ public final class StoryHtml {
     return write(story, FormattedText.of(story), 0, Integer.MAX_VALUE, maxLength);
   }
 
-  private static String write(
-      TextSnapshot story, FormattedText text, int from, int to, long maxLength) {
+  static String write(TextSnapshot story, FormattedText text, int from, int to, long maxLength) {
     return Html.of(
         text,
         from,

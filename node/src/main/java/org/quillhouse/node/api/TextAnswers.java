@@ -18,6 +18,7 @@ import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.format.FormattedText;
 import org.quillhouse.text.history.TextPieces;
 
 /// Makes HTTP answers of a story's text. A text can take more bytes than its story does, so a long
@@ -52,6 +53,11 @@ public final class TextAnswers {
 
   ApiResponse html(TextSnapshot story) {
     return ApiResponse.html(StoryHtml.whole(story, heapBudget.mostTextBytes()));
+  }
+
+  /// @param body that of `story`
+  public String htmlOf(TextSnapshot story, FormattedText body) {
+    return StoryHtml.write(story, body, 0, Integer.MAX_VALUE, heapBudget.mostTextBytes());
   }
 
   /// The JSON object `others`, which must have a member, with one more that is named `text`.

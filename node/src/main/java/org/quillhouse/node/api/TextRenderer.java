@@ -66,6 +66,18 @@ public final class TextRenderer {
     return found.isEmpty() ? Optional.empty() : Optional.of(read(found.get(), reader));
   }
 
+  /// The same, for a reader that needs the history too.
+  public <T> Optional<T> savedHistory(
+      String user, String story, BiFunction<History, TextSnapshot, T> reader)
+      throws InterruptedException, CoreBusyException {
+    ReadResult<History> result = core.await(answer -> reads.readHistoryFor(user, story, answer));
+    History history = contentOf(result).orElseGet(History::new);
+    TextSnapshot text = TextSnapshot.of(history);
+    return StoryExistence.exists(text)
+        ? Optional.of(read(text, it -> reader.apply(history, it)))
+        : Optional.empty();
+  }
+
   /// Reads this node's own replica, if it has one. That may hold edits that will never be saved.
   /// The reader also gets a time since which it has been the same.
   public <T> Optional<T> local(String story, BiFunction<TextSnapshot, Instant, T> datedReader)

@@ -68,7 +68,7 @@ public record ApiResponse(
     return new ApiResponse(304, contentType, new byte[0], headers, null, false, null);
   }
 
-  ApiResponse withStatus(int other) {
+  public ApiResponse withStatus(int other) {
     return new ApiResponse(other, contentType, body, headers, gzipped, isShared, longBody);
   }
 

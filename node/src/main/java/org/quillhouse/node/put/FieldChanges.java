@@ -39,13 +39,15 @@ record FieldChanges(JsonNode body) {
           "urgency",
           Embargoes.FIELD);
   private static final int MAX_LENGTH = 200;
-  private static final int MAX_SUBJECTS = 50;
+  static final int MAX_SUBJECTS = 50;
 
   /// What a GET gives, and a PATCH takes.
-  static Map<String, Object> viewOf(Map<String, String> fields) {
+  static Map<String, Object> viewOf(History saved) {
+    Map<String, String> fields = Embargoes.fieldsOf(saved);
     var view = new LinkedHashMap<String, Object>();
     NAMES.forEach(it -> view.put(it, fields.getOrDefault(it, "")));
     view.put(SUBJECTS, DeskFields.subjectsIn(fields));
+    view.put(StoryState.FIELD, StoryState.of(saved).toString());
     return view;
   }
 
@@ -54,7 +56,7 @@ record FieldChanges(JsonNode body) {
   static String tagOf(History saved, WriteCount count) {
     List<String> changes =
         saved.fieldChanges().stream()
-            .filter(it -> NAMES.contains(it.name()) || DeskFields.isOne(it.name()))
+            .filter(it -> NAMES.contains(it.name()) || StoryState.mayBeChangedBy(it))
             .map(StoryState::idOf)
             .sorted()
             .toList();
@@ -80,20 +82,47 @@ record FieldChanges(JsonNode body) {
         DeskFields.subjectsIn(present).forEach(it -> wanted.put(DeskFields.SUBJECT + it, ""));
         value.forEach(
             it -> wanted.put(DeskFields.SUBJECT + MediaTopics.codeOf(it.stringValue("")), "yes"));
-      } else {
+      } else if (!name.equals(StoryState.FIELD)) {
         check(
-            NAMES.contains(name), "The fields are " + String.join(", ", NAMES) + " and subjects.");
+            NAMES.contains(name),
+            "The fields are " + String.join(", ", NAMES) + ", subjects and state.");
         check(value.isString() || value.isNull(), "The " + name + " is a string.");
-        wanted.put(name, checked(name, value.isNull() ? "" : value.stringValue()));
+        wanted.put(name, value.isNull() ? "" : value.stringValue());
+        check(name, value.isNull() ? "" : value.stringValue(), MAX_LENGTH);
       }
     });
     wanted.entrySet().removeIf(it -> it.getValue().equals(present.getOrDefault(it.getKey(), "")));
     return wanted;
   }
 
+  /// The values of the field `state` that give the story the state that is asked for: a hand-in, or
+  /// one that takes back each hand-in that stands.
+  ///
+  /// @throws HttpProblem 400 for an unknown state, and 409 if that takes or lifts a spike
+  List<String> statesFor(History saved) {
+    String wanted = body.path(StoryState.FIELD).asString("");
+    StoryState present = StoryState.of(saved);
+    if (!body.has(StoryState.FIELD) || wanted.equals(present.toString())) {
+      return List.of();
+    }
+    check(wanted.matches("draft|ready|spiked"), "The state is draft or ready.");
+    if (present == StoryState.SPIKED || wanted.equals(StoryState.SPIKED.toString())) {
+      throw new HttpProblem(
+          409, "Nothing was changed: a story is spiked, and brought back, in the editor.");
+    }
+    var states = new StoryState.Reader();
+    saved.fieldChanges().forEach(states::add);
+    return present == StoryState.DRAFT
+        ? List.of(wanted)
+        : saved.fieldChanges().stream()
+            .filter(states::stands)
+            .map(it -> StoryState.takeBack(new Id(it.author(), it.number())))
+            .toList();
+  }
+
   /// Each edit names the value that it replaces, and so wins over it.
   static List<Edit> editsFor(
-      Map<String, String> wanted,
+      List<Map.Entry<String, String>> wanted,
       History saved,
       Author author,
       CausalStamp first,
@@ -102,7 +131,8 @@ record FieldChanges(JsonNode body) {
     CausalStamp whole = first.covering(1 + wanted.size());
     edits.add(
         new Edit.Field(author, PutField.DECIDING_STEP, whole, PutField.NAME, record.spelled()));
-    wanted.forEach((name, value) -> {
+    wanted.forEach(change -> {
+      String name = change.getKey();
       List<Id> saw =
           Stream.ofNullable(saved.field(name)).map(it -> new Id(it.author(), it.number())).toList();
       edits.add(
@@ -111,17 +141,18 @@ record FieldChanges(JsonNode body) {
               edits.getLast().end(),
               new CausalStamp(first.epochSeconds(), saw),
               name,
-              value));
+              change.getValue()));
     });
     return edits;
   }
 
-  private static String checked(String name, String value) {
+  /// @throws HttpProblem 400 unless the field may have this value
+  static void check(String name, String value, int maxLength) {
     check(
-        value.length() <= MAX_LENGTH
+        value.length() <= maxLength
             && Unicode.isWellFormed(value)
             && value.chars().noneMatch(Character::isISOControl),
-        "The " + name + " is one line of at most " + MAX_LENGTH + " characters.");
+        "The " + name + " is one line of at most " + maxLength + " characters.");
     switch (value.isEmpty() ? "" : name) {
       case "urgency" -> check(value.matches("[1-9]"), "The urgency is from 1 to 9.");
       case DeskFields.LANGUAGE ->
@@ -130,7 +161,6 @@ record FieldChanges(JsonNode body) {
           check(EmbargoTime.mayBeEntered(value), "Nothing was changed: " + EmbargoTime.RULE + ".");
       default -> {}
     }
-    return value;
   }
 
   private static void check(boolean isSo, String rule) {

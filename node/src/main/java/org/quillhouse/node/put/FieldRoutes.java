@@ -9,7 +9,6 @@ import org.quillhouse.node.http.Conditions;
 import org.quillhouse.node.http.EmbargoClock;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
-import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.ReadResult;
@@ -58,7 +57,7 @@ final class FieldRoutes {
   }
 
   private static ApiResponse answerWith(History saved, WriteCount count) {
-    return ApiResponse.json(FieldChanges.viewOf(Embargoes.fieldsOf(saved)))
+    return ApiResponse.json(FieldChanges.viewOf(saved))
         .with("ETag", FieldChanges.tagOf(saved, count));
   }
 }

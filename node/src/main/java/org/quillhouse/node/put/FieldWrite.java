@@ -1,7 +1,9 @@
 package org.quillhouse.node.put;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -12,6 +14,7 @@ import org.quillhouse.node.http.EmbargoClock;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.StoryExistence;
+import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
@@ -44,24 +47,28 @@ record FieldWrite(
     } else if (conditions.namesATag() && log.retriedBy(record()).isPresent()) {
       return new Verdict.Done(log.count());
     }
+    List<String> states = changes.statesFor(saved);
     String next = wanted.get(Embargoes.FIELD);
     boolean shortens = next != null && isShortened(embargo, next);
     if (shortens && !mayShorten.getAsBoolean()) {
       throw new HttpProblem(403, "Nothing was changed: " + Embargoes.RULE + ".");
     } else if (conditions.failsIfMatch(FieldChanges.tagOf(saved, log.count()))) {
       throw new HttpProblem(412, "Nothing was changed: the fields have changed since that tag.");
-    } else if (wanted.isEmpty()) {
+    } else if (wanted.isEmpty() && states.isEmpty()) {
       return conditions.namesATag()
           ? new Verdict.Unchanged(record())
           : new Verdict.Done(log.count());
     } else if (!conditions.namesATag()) {
       checkNeverWritten(wanted.keySet(), saved);
+      checkNeverWritten(states.isEmpty() ? Set.of() : Set.of(StoryState.FIELD), saved);
     }
     if (shortens) {
       wanted.putAll(Embargoes.conditionOn(Objects.requireNonNull(saved.field(Embargoes.FIELD))));
     }
     CausalStamp stamp = log.nextStamp(Instant.now().getEpochSecond());
-    return new Verdict.Change(FieldChanges.editsFor(wanted, saved, author, stamp, record()));
+    var all = new ArrayList<>(wanted.entrySet());
+    states.forEach(it -> all.add(Map.entry(StoryState.FIELD, it)));
+    return new Verdict.Change(FieldChanges.editsFor(all, saved, author, stamp, record()));
   }
 
   private WriteRecord record() {

@@ -92,7 +92,7 @@ final class PlanBuilder {
             .toList());
   }
 
-  private static Mark markFor(Restyle change, IntFunction<Id> idAt, int length) {
+  static Mark markFor(Restyle change, IntFunction<Id> idAt, int length) {
     boolean grows = change.value() == null || change.style().grows();
     Id limit = grows && change.to() < length ? idAt.apply(change.to()) : null;
     return new Mark(

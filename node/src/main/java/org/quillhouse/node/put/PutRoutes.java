@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.BodyLimits;
@@ -27,6 +28,7 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Connection;
@@ -40,14 +42,21 @@ import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
 
-/// The HTTP routes with which a script writes a story's text or its headline, and a user accepts a
-/// suggestion.
+/// The HTTP routes with which a script writes a whole story, its text or its headline, and a user
+/// accepts a suggestion.
 public final class PutRoutes implements Feature {
   /// Each may keep a processor busy for a second or two. One user gets at most half.
   private static final int MAX_PUTS = 4;
 
   private static final Pattern CHARSET = Pattern.compile("(?i);\\s*charset=\"?([^\\s\";]+)");
 
+  private static final Pattern NOT_PLAIN =
+      Pattern.compile("(?i)text/html|message/|(text|application)/(\\S+\\+)?xml");
+
+  /// Small stories mostly wait for disks, so many are imported at once.
+  private static final int MAX_SMALL_IMPORTS = 128;
+
+  private static final String STORY = "/api/stories/{story}";
   private static final String FIELDS = "/api/stories/{story}/fields";
 
   private record Saved(boolean changed) {}
@@ -61,6 +70,9 @@ public final class PutRoutes implements Feature {
   private final NodeWriteTarget.Ports ports;
   private final ConcurrencyLimit puts = new ConcurrencyLimit(MAX_PUTS);
   private final ConcurrencyLimit fields = new ConcurrencyLimit(32);
+  private final ConcurrencyLimit smallImports = new ConcurrencyLimit(MAX_SMALL_IMPORTS);
+  private final ConcurrencyLimit exports = new ConcurrencyLimit(32);
+  private final WholeStoryRoutes wholeStories;
   private final MemoryLoans loans;
   private final SecureRandom random = new SecureRandom();
   private final InstantSource clock = InstantSource.system();
@@ -82,6 +94,8 @@ public final class PutRoutes implements Feature {
     long heapBytes = Runtime.getRuntime().maxMemory();
     loans = new MemoryLoans(heapBudget, heapBytes, () -> System.nanoTime() / 1_000_000);
     fieldRoutes = new FieldRoutes(ports, loans, embargoClock);
+    // With threads of its own, so that no sign-off waits behind an export.
+    wholeStories = new WholeStoryRoutes(reads, new TextRenderer(core, reads, heapBudget));
     saved.listen(abandoned::onSaved);
   }
 
@@ -89,6 +103,8 @@ public final class PutRoutes implements Feature {
   public List<Route> routes() {
     String text = "/api/stories/{story}/text";
     return List.of(
+        Route.get(STORY, UserAction.READ, exports.serving(wholeStories::get)),
+        Route.put(STORY, UserAction.EDIT, this::importStory).taking(BodyLimits.TEXT_BYTES),
         Route.get(FIELDS, UserAction.READ, fields.serving(fieldRoutes::get)),
         Route.patch(FIELDS, UserAction.EDIT, fields.serving(fieldRoutes::patch)),
         Route.put(text, UserAction.EDIT, replacing(Section.BODY)).taking(BodyLimits.TEXT_BYTES),
@@ -109,6 +125,13 @@ public final class PutRoutes implements Feature {
         "undecided_writes",
         "Scripts' writes that have neither landed nor been cancelled",
         abandoned::undecided);
+  }
+
+  private ApiResponse importStory(ApiRequest request)
+      throws InterruptedException, CoreBusyException {
+    return request.body().length > BodyLimits.SMALL_BYTES
+        ? writing(Section.BODY, WholeStoryRoutes::put).answer(request)
+        : smallImports.serve(request, () -> answer(request, Section.BODY, WholeStoryRoutes::put));
   }
 
   private Route.Handler replacing(Section section) {
@@ -191,6 +214,9 @@ public final class PutRoutes implements Feature {
     for (String type : request.headers("Content-Type")) {
       if (type.toLowerCase(Locale.ROOT).startsWith("multipart/")) {
         throw HttpProblem.badRequest("The body must be the text itself, and not a form around it.");
+      }
+      if (NOT_PLAIN.matcher(type).lookingAt()) {
+        throw TextFile.notPlainText("HTML, XML or an e-mail, by its Content-Type");
       }
       Matcher named = CHARSET.matcher(type);
       if (named.find()

@@ -49,8 +49,8 @@ final class Replacement implements ScriptWrite {
   }
 
   @Override
-  public Optional<Section> replaces() {
-    return Optional.of(section);
+  public Set<Section> replaces() {
+    return Set.of(section);
   }
 
   @Override

@@ -1,7 +1,7 @@
 package org.quillhouse.node.put;
 
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.text.edit.Author;
@@ -10,7 +10,7 @@ import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 
 /// One try of a script's request to change a text, or the fields.
-sealed interface ScriptWrite permits Replacement, Patch, Acceptance, FieldWrite {
+sealed interface ScriptWrite permits Replacement, Patch, Acceptance, FieldWrite, StoryImport {
   /// What a request that is not refused needs.
   sealed interface Verdict {
     /// Nothing: an earlier try has made it, or it names no tag and finds what it wants.
@@ -28,9 +28,9 @@ sealed interface ScriptWrite permits Replacement, Patch, Acceptance, FieldWrite 
   /// It is new, and makes no other write.
   Author author();
 
-  /// The text in which any key cancels this write, if there is one.
-  default Optional<Section> replaces() {
-    return Optional.empty();
+  /// The texts in which any key cancels this write.
+  default Set<Section> replaces() {
+    return Set.of();
   }
 
   /// A plan that is costly is made once, and later calls only judge again.

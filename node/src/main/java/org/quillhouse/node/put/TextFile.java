@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.ninjs.FileKinds;
 import org.quillhouse.sync.protocol.Protocol;
 
 /// Reads a file that a script puts. However an editor or a shell has saved it, it gives the same
@@ -25,8 +27,12 @@ public final class TextFile {
     if (file.length > MAX_BYTES) {
       throw tooLong();
     }
-    String decoded = decode(file);
-    refuseControlCharacters(file);
+    FileKinds.nameOf(file)
+        .or(() -> Optional.of("a story in ninjs").filter(_ -> FileKinds.isNinjs(file)))
+        .ifPresent(kind -> {
+          throw notPlainText(kind);
+        });
+    String decoded = checkIsText(file);
     String text =
         decoded
             .substring(decoded.startsWith(BYTE_ORDER_MARK) ? 1 : 0)
@@ -36,6 +42,20 @@ public final class TextFile {
       throw tooLong();
     }
     return text;
+  }
+
+  /// Returns it decoded.
+  static String checkIsText(byte[] file) {
+    String decoded = decode(file);
+    refuseControlCharacters(file);
+    return decoded;
+  }
+
+  static HttpProblem notPlainText(String kind) {
+    return HttpProblem.badRequest(
+        "This is not plain text, but "
+            + kind
+            + ". Send only its words, or PUT the whole story as ninjs to /api/stories/ID.");
   }
 
   private static String decode(byte[] file) {

@@ -12,7 +12,6 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
-import org.quillhouse.text.history.SectionSteps;
 
 /// Lands one script's write, by one rule: **a write is judged and sent in a turn of its own, which
 /// begins only once the write before it has landed or been cancelled.** So of two writes against
@@ -70,10 +69,29 @@ final class TurnTaker {
     }
   }
 
-  /// Cancels a write that has the turn, unless it has landed. One without a turn has sent nothing.
+  /// Lands an import. It only creates, so it needs no order among writes, and pays for no ledger.
+  ///
+  /// @return false if an earlier try had made it
+  boolean create(StoryImport write) throws InterruptedException {
+    History story = target.read();
+    var log = new WriteLog(part, write.author().user(), List.of(), cluster, _ -> List.of());
+    if (write.judge(story, log) instanceof Verdict.Done) {
+      return false;
+    }
+    open(write, story);
+    return useTurn(write, log).changed();
+  }
+
+  /// Cancels an import, or a write that has the turn, unless it has landed. Any other has sent
+  /// nothing.
   void cancelIfInTurn(Author write) throws InterruptedException {
     History story = target.read();
-    if (logOf(story, write.user()).lastTurn().orElse(null) instanceof Turn.Taken turn
+    if (isUndecided(write, story)
+        && PutPrecondition.in(story.firstEditOf(write, 0, PutField.DECIDING_STEP))
+            .filter(PutPrecondition::isOfImport)
+            .isPresent()) {
+      cancel(write);
+    } else if (logOf(story, write.user()).lastTurn().orElse(null) instanceof Turn.Taken turn
         && turn.author().equals(write)) {
       awaitEndOf(turn);
     }
@@ -118,19 +136,16 @@ final class TurnTaker {
   private void open(ScriptWrite write, History story) throws InterruptedException {
     var stamp = new CausalStamp(clock.instant().getEpochSecond(), List.of());
     String precondition =
-        write
-            .replaces()
-            .map(it ->
-                new PutPrecondition(it, new SectionSteps(story).in(it), target.lastLoss())
-                    .spelled())
-            .orElse("");
+        write.replaces().isEmpty()
+            ? ""
+            : PutPrecondition.on(write.replaces(), story, target.lastLoss()).spelled();
     target.offer(List.of(new Edit.Field(write.author(), 0, stamp, PutField.NAME, precondition)));
   }
 
   /// @param log as it stays for the whole turn
   private Done useTurn(ScriptWrite write, WriteLog log) throws InterruptedException {
     Author author = write.author();
-    History story = target.read();
+    History story = awaitRivalsOf(write);
     boolean changes = false;
     try {
       if (isUndecided(author, story)) {
@@ -157,6 +172,37 @@ final class TurnTaker {
       throw HttpProblem.notNow("A key or another write went first. Send it again.");
     }
     return new Done(changes, story, log.count().afterRecord());
+  }
+
+  /// An import takes no turn, and must not land beside another import or a PUT. Each of them has
+  /// opened before this read, so at least one finds the other, and sees it decided first. Only the
+  /// lesser author cancels at once, or each might cancel the other.
+  private History awaitRivalsOf(ScriptWrite write) throws InterruptedException {
+    History story = target.read();
+    if (write.replaces().isEmpty()) {
+      return story;
+    }
+    Author own = write.author();
+    long untilMillis = clock.millis() + LEAST_TURN_MILLIS;
+    for (Edit opening : PutField.undecidedIn(story)) {
+      Author rival = opening.author();
+      boolean isRival =
+          PutPrecondition.in(opening)
+              .filter(it -> it.isOfImport() || write instanceof StoryImport)
+              .isPresent();
+      while (isRival
+          && !rival.equals(own)
+          && isUndecided(rival, story)
+          && isUndecided(own, story)) {
+        if (own.compareTo(rival) < 0 || clock.millis() >= untilMillis) {
+          story = cancel(rival);
+          break;
+        }
+        target.pause();
+        story = target.read();
+      }
+    }
+    return story;
   }
 
   /// The story names the ledger, so it is read first, and again if it is behind the last turn.

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Embargoes;
+import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -71,6 +72,21 @@ class FieldWriteTest {
 
     laptop.history().lacking(desk.read().version(), Integer.MAX_VALUE).forEach(desk.story::apply);
     assertThat(Embargoes.fieldsOf(desk.read())).containsEntry("embargo", "2099-01-01T00:00:00Z");
+  }
+
+  @Test
+  void aScriptHandsAStoryInAndTakesBackEveryHandIn() {
+    assertThat(set("{'state':'ready'}")).isEqualTo(200);
+    assertThat(StoryState.of(desk.read())).isEqualTo(StoryState.READY);
+    String before = desk.fieldsTag();
+    desk.story.setField(new Author("ana", 1), "state", "ready", 0);
+
+    assertThat(set("{'state':'draft'}")).isEqualTo(428);
+    assertThat(set("{'state':'draft'}", before)).isEqualTo(412);
+    assertThat(set("{'state':'spiked'}", desk.fieldsTag())).isEqualTo(409);
+    assertThat(set("{'state':'draft'}", desk.fieldsTag())).isEqualTo(200);
+
+    assertThat(StoryState.of(desk.read())).isEqualTo(StoryState.DRAFT);
   }
 
   private int set(String json, String... ifMatch) {

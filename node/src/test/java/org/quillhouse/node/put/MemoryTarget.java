@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.quillhouse.node.api.VersionName;
+import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.Conditions;
@@ -135,8 +136,10 @@ final class MemoryTarget {
     Part part = partOf(write);
     InstantSource clock = () -> Instant.ofEpochMilli(nowMillis);
     try {
-      return new TurnTaker(new Through(part, calls), part, CLUSTER, clock, turnsALedger)
-          .land(write);
+      var turns = new TurnTaker(new Through(part, calls), part, CLUSTER, clock, turnsALedger);
+      return write instanceof StoryImport whole
+          ? new TurnTaker.Done(turns.create(whole), read(), new WriteCount(1, 0))
+          : turns.land(write);
     } catch (InterruptedException e) {
       throw new AssertionError(e);
     }

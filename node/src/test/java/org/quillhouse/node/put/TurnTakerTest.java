@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -76,7 +77,7 @@ class TurnTakerTest {
 
     assertThat(desk.story.text()).isEqualTo("Not Dead: 12");
     assertThat(PutPrecondition.in(desk.read().firstEditOf(put.author(), 0, 1)))
-        .contains(new PutPrecondition(Section.BODY, 8, LossStamp.NONE));
+        .contains(new PutPrecondition(Set.of(Section.BODY), 8, LossStamp.NONE));
   }
 
   @Test

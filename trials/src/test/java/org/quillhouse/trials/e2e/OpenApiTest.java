@@ -74,6 +74,7 @@ class OpenApiTest {
     call("put /api/stories/{story}/text", "Not guilty.", 200);
     var nothing = Map.of("suggestion", "none", "version", version);
     call("post /api/stories/{story}/acceptances", nothing, 404);
+    call("put /api/stories/{story}", "{\"slugline\":\"VERDICT\"}", 412);
     call("put /api/stories/{story}/headline", "Verdict", 200);
     call("put /api/stories/{story}/access", "{\"users\":{\"ana\":\"read\"}}", 200);
     call("delete /api/stories/{story}/access", "", 428);

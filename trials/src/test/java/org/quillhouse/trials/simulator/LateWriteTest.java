@@ -3,6 +3,7 @@ package org.quillhouse.trials.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -207,7 +208,7 @@ class LateWriteTest {
   }
 
   private OpenStory openBeforeAPut() {
-    return openBeforeAWrite(new PutPrecondition(Section.BODY, 7, LossStamp.NONE).spelled());
+    return openBeforeAWrite(new PutPrecondition(Set.of(Section.BODY), 7, LossStamp.NONE).spelled());
   }
 
   private OpenStory openBeforeAWrite(String opening) {

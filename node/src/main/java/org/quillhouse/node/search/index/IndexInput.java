@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.DeskFields;
+import org.quillhouse.sync.SourceFields;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.env.Disk;
@@ -131,8 +132,12 @@ record IndexInput(
     return buildBytes + Math.min(MAX_WORDS, buildBytes / MIN_BUILD_BYTES_PER_WORD) * BYTES_PER_WORD;
   }
 
+  /// An import has no writer until somebody edits it, and meanwhile keeps its source's date.
   long changedAtMillis(ChangeTime known) {
-    return known.given(datedMillis);
+    long millis = known.given(datedMillis);
+    return writers.isEmpty()
+        ? Math.min(millis, SourceFields.dateIn(fields).orElse(millis))
+        : millis;
   }
 
   StorySummary summary(long changedAtMillis) {

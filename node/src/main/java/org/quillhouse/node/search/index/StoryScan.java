@@ -166,7 +166,7 @@ final class StoryScan {
     ends.merge(edit.author(), edit.end(), Math::max);
     CausalStamp stamp = edit.stamp();
     if (stamp != null) {
-      if (!PutField.mayBeOfRefusedWrite(edit)) {
+      if (!PutField.mayBeOfRefusedWrite(edit) && !PutField.isImport(edit)) {
         writers.add(edit.author().user());
       }
       typedAtSeconds = Math.max(typedAtSeconds, stamp.epochSeconds());

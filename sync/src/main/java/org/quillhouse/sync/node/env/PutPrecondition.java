@@ -1,22 +1,34 @@
 package org.quillhouse.sync.node.env;
 
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.SectionSteps;
 
 /// What a PUT's opening step says of the text that it replaces, so that each home can tell whether
 /// somebody has typed in that text since.
 ///
-/// @param steps as `SectionSteps` counts them
+/// @param sections one, or all for a whole story
+/// @param steps in all of them, as `SectionSteps` counts them
 /// @param loss the story's last one. A write from before a later loss may have been saved, and a
 ///   laptop that brings it back is not making a PUT.
-public record PutPrecondition(Section section, long steps, LossStamp loss) {
+public record PutPrecondition(Set<Section> sections, long steps, LossStamp loss) {
   private static final String HEX = " (\\p{XDigit}{1,16})";
   private static final Pattern SPELLED =
-      Pattern.compile(PutField.PRECONDITION + "([012])" + HEX.repeat(3));
+      Pattern.compile(PutField.PRECONDITION + "([012]{1,3})" + HEX.repeat(3));
+
+  public static PutPrecondition on(Set<Section> sections, History story, LossStamp loss) {
+    return new PutPrecondition(
+        sections, sections.stream().mapToLong(new SectionSteps(story)::in).sum(), loss);
+  }
 
   /// A laptop may write anything in the field, and anything else counts as no precondition.
   public static Optional<PutPrecondition> in(Edit edit) {
@@ -27,7 +39,7 @@ public record PutPrecondition(Section section, long steps, LossStamp loss) {
     return words.matches()
         ? Optional.of(
             new PutPrecondition(
-                Section.numbered(Integer.parseInt(words.group(1))),
+                words.group(1).chars().mapToObj(it -> Section.numbered(it - '0')).collect(toSet()),
                 Long.parseUnsignedLong(words.group(2), 16),
                 new LossStamp(
                     Long.parseUnsignedLong(words.group(3), 16),
@@ -35,10 +47,15 @@ public record PutPrecondition(Section section, long steps, LossStamp loss) {
         : Optional.empty();
   }
 
+  public boolean isOfImport() {
+    return sections.size() == Section.COUNT;
+  }
+
   public String spelled() {
     return String.join(
         " ",
-        PutField.PRECONDITION + section.number(),
+        PutField.PRECONDITION
+            + sections.stream().sorted().map(it -> "" + it.number()).collect(joining()),
         Long.toHexString(steps),
         Long.toHexString(loss.restore()),
         Long.toHexString(loss.rebuild()));

@@ -106,8 +106,10 @@ final class OvertakenWrites {
   /// With fewer saved steps, an unsaved key may be one that the PUT has seen. Its transaction is
   /// then held, and offered again.
   private boolean isOvertaken(PutPrecondition put, ToIntFunction<AuthorProgress> reach) {
-    long saved = savedSteps().in(put.section());
-    return saved > put.steps() || (saved == put.steps() && hasUnsavedKey(put.section(), reach));
+    long saved = put.sections().stream().mapToLong(savedSteps()::in).sum();
+    return saved > put.steps()
+        || (saved == put.steps()
+            && put.sections().stream().anyMatch(it -> hasUnsavedKey(it, reach)));
   }
 
   private boolean hasUnsavedKey(Section section, ToIntFunction<AuthorProgress> reach) {

@@ -1,0 +1,258 @@
+package org.quillhouse.node.ninjs;
+
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.sync.DeskFields;
+import org.quillhouse.sync.SourceFields;
+import org.quillhouse.sync.StoryState;
+import org.quillhouse.sync.node.access.AccessList;
+import org.quillhouse.text.edit.Unicode;
+import org.quillhouse.text.format.FormattedText;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/// Reads one ninjs 3.1 document. **Each part is kept, or named as dropped, or the whole is
+/// refused.** It leaves the values of the desk's own fields to its caller. Used once.
+public final class NinjsReader {
+  /// A body may have any number of unknown properties and tags.
+  private static final int MAX_DROPPED = 100;
+
+  /// Earlier versions spell these so. Dropping one would lose the words, or an embargo.
+  private static final List<String> OF_EARLIER_NINJS =
+      List.of(
+          "embargoed", "pubstatus", "headline", "body_html", "body_text", "body_xhtml", "ednote");
+
+  private static final Pattern TOPIC =
+      Pattern.compile("(?:https?://cv\\.iptc\\.org/newscodes/mediatopic/|medtop:)([0-9]{8})");
+
+  /// The editor shows no status, so the note says it. That also goes out with any sign-off.
+  private static final Map<String, String> WARNINGS =
+      Map.of(
+          "withheld", "Its source has put this story on hold.",
+          "canceled", "Its source has killed this story.");
+
+  public record Read(WholeStory story, SortedSet<String> dropped) {}
+
+  private final LongConsumer reserve;
+  private final SortedMap<String, String> fields = new TreeMap<>();
+  private final SortedSet<String> dropped = new TreeSet<>();
+  private StoryState state = StoryState.DRAFT;
+  private Optional<AccessList> access = Optional.empty();
+  private @Nullable String plain;
+  private @Nullable String html;
+
+  private NinjsReader(LongConsumer reserve) {
+    this.reserve = reserve;
+  }
+
+  /// @param reserve is told how many bytes the HTML takes so far, and may throw
+  /// @throws HttpProblem 400, which names the cause
+  public static Read read(JsonNode item, LongConsumer reserve) {
+    return new NinjsReader(reserve).readItem(item);
+  }
+
+  private Read readItem(JsonNode item) {
+    check(item.isObject(), "A story is one JSON object, in ninjs 3.1.");
+    item.forEachEntry((name, value) -> {
+      if (!value.isNull()) {
+        readProperty(name, value);
+      }
+    });
+    FormattedText body = body();
+    check(
+        !body.text().isEmpty() || !fields.isEmpty(),
+        "This has none of the properties of ninjs 3.1 that a story can hold, such as bodies.");
+    checkSource();
+    fields.remove(DeskFields.LANGUAGE, "und");
+    return new Read(new WholeStory(body, fields, state, access), dropped);
+  }
+
+  private void readProperty(String name, JsonNode value) {
+    check(
+        !OF_EARLIER_NINJS.contains(name),
+        "\"" + name + "\" is of ninjs 1 or 2. Convert the story to ninjs 3.1.");
+    switch (name) {
+      case "standard" -> {}
+      case "type" -> dropUnless(value.asString("").equals("text"), name);
+      case "urgency" -> {
+        check(value.isInt(), "The urgency is a number from 1 to 9.");
+        set(name, value.asString());
+      }
+      case "headlines" -> readHeadlines(objectsIn(name, value));
+      case "bodies" -> objectsIn(name, value).forEach(this::readBody);
+      case "subjects" -> objectsIn(name, value).forEach(this::readSubject);
+      case "descriptions" -> objectsIn(name, value).forEach(this::readDescription);
+      default ->
+          NinjsNames.STRINGS.stream()
+              .filter(it -> it.name().equals(name))
+              .findAny()
+              .ifPresentOrElse(it -> set(it.field(), stringIn(name, value)), () -> drop(name));
+    }
+  }
+
+  private void readHeadlines(List<JsonNode> headlines) {
+    headlines.stream()
+        .filter(it -> it.path("role").asString("").equals("main"))
+        .findFirst()
+        .or(() -> headlines.stream().findFirst())
+        .ifPresent(main -> {
+          String value = stringIn("a headline's value", main.path("value"));
+          set("headline", isHtml(main) ? HtmlReader.wordsOf(value, reserve, this::drop) : value);
+        });
+    dropUnless(headlines.size() <= 1, "headlines but the main one");
+  }
+
+  private void readBody(JsonNode body) {
+    String value = stringIn("a body's value", body.path("value"));
+    if (isHtml(body) && html == null) {
+      html = value;
+    } else if (typeOf(body).equals("text/plain") && plain == null) {
+      plain = value;
+    } else {
+      drop("a body of the type " + typeOf(body));
+    }
+  }
+
+  private FormattedText body() {
+    if (html != null) {
+      return HtmlReader.read(html, plain, reserve, this::drop);
+    }
+    check(
+        plain != null || dropped.stream().noneMatch(it -> it.startsWith("a body ")),
+        "None of the bodies has the contentType text/plain or text/html.");
+    return new FormattedText(plain == null ? "" : plain, List.of());
+  }
+
+  private void readSubject(JsonNode subject) {
+    Matcher topic = TOPIC.matcher(subject.path("uri").asString(""));
+    if (topic.matches()) {
+      set(DeskFields.SUBJECT + topic.group(1), "yes");
+    } else {
+      drop("subjects that are no Media Topics");
+    }
+  }
+
+  private void readDescription(JsonNode description) {
+    String role = description.path("role").asString("");
+    if (!role.startsWith(NinjsNames.OWN_ROLE)) {
+      drop("descriptions");
+      return;
+    }
+    String name = role.substring(NinjsNames.OWN_ROLE.length());
+    String value = stringIn(role, description.path("value"));
+    switch (name) {
+      case NinjsNames.STATE ->
+          state =
+              Stream.of(StoryState.values())
+                  .filter(it -> it.toString().equals(value))
+                  .findAny()
+                  .orElseThrow(
+                      () -> HttpProblem.badRequest("The state is draft, ready or spiked."));
+      case NinjsNames.ACCESS -> access = Optional.of(accessIn(value));
+      default -> {
+        check(
+            NinjsNames.OWN_FIELDS.contains(name),
+            "A role that begins with quillhouse: ends with desk, assignee, state or access.");
+        set(name, value);
+      }
+    }
+  }
+
+  private static AccessList accessIn(String json) {
+    try {
+      AccessList list = Json.MAPPER.readValue(json, AccessList.class);
+      if (list != null) {
+        return list;
+      }
+    } catch (JacksonException _) {
+      // It is refused below.
+    }
+    throw HttpProblem.badRequest("An access list is JSON with the members users and groups.");
+  }
+
+  private void checkSource() {
+    for (String date : List.of(SourceFields.CREATED, SourceFields.CHANGED)) {
+      try {
+        var _ = OffsetDateTime.parse(fields.getOrDefault(date, "2031-05-01T06:00:00Z"));
+      } catch (DateTimeParseException _) {
+        throw HttpProblem.badRequest(
+            "firstCreated and versionCreated are times such as 2031-05-01T06:00:00Z.");
+      }
+    }
+    String status = fields.getOrDefault(SourceFields.STATUS, "usable");
+    String warning = WARNINGS.get(status);
+    check(
+        warning != null || status.equals("usable"),
+        "The pubStatus is usable, withheld or canceled.");
+    if (warning != null) {
+      fields.merge(
+          "note", warning, (note, _) -> note.contains(warning) ? note : warning + " " + note);
+    }
+  }
+
+  private static boolean isHtml(JsonNode text) {
+    return typeOf(text).matches("text/html|application/xhtml\\+xml");
+  }
+
+  /// Without its parameters.
+  private static String typeOf(JsonNode text) {
+    String type = text.path("contentType").asString("text/plain");
+    return type.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
+  }
+
+  private static List<JsonNode> objectsIn(String name, JsonNode list) {
+    check(
+        list.isArray() && list.valueStream().allMatch(JsonNode::isObject),
+        name + " is a list of objects.");
+    return list.valueStream().toList();
+  }
+
+  private static String stringIn(String name, JsonNode value) {
+    check(
+        value.isString() && Unicode.isWellFormed(value.stringValue()),
+        name + " is a string of whole characters.");
+    return value.stringValue().replace("\r\n", "\n").replace('\r', '\n');
+  }
+
+  private void set(String field, String value) {
+    if (!value.isEmpty()) {
+      fields.put(field, value);
+    }
+  }
+
+  private void dropUnless(boolean isKept, String part) {
+    if (!isKept) {
+      drop(part);
+    }
+  }
+
+  private void drop(String part) {
+    String name =
+        part.codePoints()
+            .limit(MAX_DROPPED)
+            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+            .toString();
+    dropped.add(dropped.size() < MAX_DROPPED ? name : "…and more");
+  }
+
+  private static void check(boolean isSo, String rule) {
+    if (!isSo) {
+      throw HttpProblem.badRequest(rule);
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package org.quillhouse.trials.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+/// Whole stories go into real nodes, and come out again.
+@Timeout(300)
+class ImportTest {
+  private static final LocalCluster cluster = LocalCluster.brief(3).start();
+  private static final ApiUser robot = user("n1", "robot", "reporter");
+  private static final ApiUser eve = user("n2", "eve", "editor");
+
+  @TempDir Path folder;
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void anImportIsWholeKeepsItsDateUntilItIsEditedAndReachesNoCustomer() {
+    String item = item("Dead: <b>12</b>", "'embargoedUntil':'2099-01-01T00:00:00Z','version':'2',");
+
+    assertThat(robot.send("PUT", "/stories/old", item).body())
+        .endsWith("\"dropped\":[\"version\"]}");
+    assertThat(eve.send("PUT", "/stories/old", "\uFEFF" + item).status()).isEqualTo(200);
+    assertThat(eve.send("PUT", "/stories/old", item("Dead: 13", "")).status()).isEqualTo(412);
+
+    assertThat(eve.send("GET", "/stories/old/html", "").body())
+        .isEqualTo("<p>Dead: <strong>12</strong></p>");
+    assertThat(eve.json("/stories/old/fields").get("embargo").asString()).startsWith("2099");
+    eventually(() -> assertThat(eve.listed("before=2020-01-01")).contains("old"));
+    assertThat(robot.listed("mine=true")).doesNotContain("old");
+    assertThat(eve.json("/wire").get("items")).isEmpty();
+
+    assertThat(robot.setFields("old", "{'state':'ready'}").get("state").asString())
+        .isEqualTo("ready");
+    eventually(() -> assertThat(eve.listed("state=ready&since=2020-01-01")).contains("old"));
+  }
+
+  @Test
+  void ofRacingImportsOfOneIdExactlyOneIsMade() {
+    List<Integer> statuses =
+        IntStream.range(0, 4)
+            .mapToObj(it ->
+                CompletableFuture.supplyAsync(
+                    () ->
+                        (it % 2 == 0 ? robot : eve)
+                            .send("PUT", "/stories/race", item("Dead: " + it, ""))
+                            .status(),
+                    Thread::startVirtualThread))
+            .toList()
+            .stream()
+            .map(CompletableFuture::join)
+            .toList();
+
+    // A repeat of the winner gets 200, if its first try got 503.
+    assertThat(statuses).filteredOn(it -> it != 412).singleElement().isIn(200, 201);
+    int winner = Math.max(statuses.indexOf(200), statuses.indexOf(201));
+    assertThat(eve.send("GET", "/stories/race/text", "").body()).isEqualTo("Dead: " + winner);
+  }
+
+  @Test
+  void aMailOrNinjsThatIsSentAsATextIsRefusedByName() {
+    assertThat(robot.send("PUT", "/stories/mail/text", "From: a\r\nSubject: Toll\r\n\r\n12").body())
+        .contains("an e-mail");
+    assertThat(robot.send("PUT", "/stories/mail/text", item("12", "")).body())
+        .contains("a story in ninjs");
+    assertThat(robot.send("PUT", "/stories/mail", "<contentSet/>").body()).contains("XML");
+    assertThat(robot.status("/stories/mail")).isEqualTo(404);
+  }
+
+  @Test
+  void aFolderIsImportedAgainAfterAFailureAndItsExportKeepsAListAndASpike() throws IOException {
+    Path in = Files.createDirectory(folder.resolve("in"));
+    String list = "{\\'users\\':{\\'script\\':\\'read\\'},\\'groups\\':{}}";
+    Files.writeString(in.resolve("secret.json"), item("Source", own("access", list)));
+    Files.writeString(in.resolve("spiked.json"), item("Wrong", own("state", "spiked")));
+    Files.writeString(in.resolve("wire.json"), "<?xml version=\"1.0\"?><newsItem/>");
+
+    var first = Launcher.run("import", in.toString(), "--dir", cluster.dir().toString());
+    Files.writeString(in.resolve("wire.json"), item("Wire", ""));
+    String second = ApiUser.command(cluster, "import", in.toString());
+
+    assertThat(first.status()).isEqualTo(1);
+    assertThat(first.toString())
+        .contains("wire.json: This is XML", "2 created, 0 there already, 1 failed");
+    assertThat(second).contains("1 created, 2 there already, 0 failed");
+    assertThat(eve.status("/stories/secret")).isEqualTo(404);
+
+    var script = user("n3", "script", "reader");
+    eventually(() -> assertThat(script.listed("")).contains("secret", "wire"));
+    eventually(() -> assertThat(script.listed("state=spiked")).contains("spiked"));
+    Path out = folder.resolve("out");
+    ApiUser.command(cluster, "export", out.toString());
+    assertThat(out.resolve("secret.json")).content().contains("quillhouse:access", "<p>Source</p>");
+    assertThat(out.resolve("spiked.json")).content().contains("\"spiked\"", "2019-05-01T06:00:00Z");
+  }
+
+  private static String own(String name, String value) {
+    return "'descriptions':[{'role':'quillhouse:%s','value':'%s'}],".formatted(name, value);
+  }
+
+  private static String item(String html, String more) {
+    return "{%s'uri':'urn:other:1','versionCreated':'2019-05-01T06:00:00Z','headlines':[{'value':'Toll'}],'bodies':[{'contentType':'text/html','value':'%s'}]}"
+        .formatted(more, html)
+        .replace('\'', '"');
+  }
+
+  private static ApiUser user(String node, String name, String role) {
+    return new ApiUser(cluster, cluster.node(node), cluster.token(name, role));
+  }
+}
