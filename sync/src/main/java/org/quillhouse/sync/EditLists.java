@@ -1,6 +1,7 @@
 package org.quillhouse.sync;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,8 +23,8 @@ public final class EditLists {
 
   public static int weight(List<Edit> edits) {
     int weight = 0;
-    for (Edit edit : edits) {
-      weight += edit.weight();
+    for (int i = 0; i < edits.size(); i++) {
+      weight += edits.get(i).weight();
     }
     return weight;
   }
@@ -70,6 +71,34 @@ public final class EditLists {
       messages.addAll(cut(group, index -> index + 1));
     }
     return messages;
+  }
+
+  /// Cuts so that each message also has only one author's consecutive edits. Each author's keep
+  /// their order, but may pass those of others.
+  public static List<List<Edit>> cutByAuthor(List<Edit> edits) {
+    var stretches = new ArrayList<List<Edit>>();
+    var latest = new HashMap<Author, List<Edit>>();
+    for (Edit edit : edits) {
+      List<Edit> stretch = latest.get(edit.author());
+      if (stretch == null || stretch.getLast().end() != edit.number()) {
+        stretch = new ArrayList<>();
+        stretches.add(stretch);
+        latest.put(edit.author(), stretch);
+      }
+      stretch.add(edit);
+    }
+    return stretches.stream().flatMap(stretch -> cut(stretch).stream()).toList();
+  }
+
+  /// Whether there are some, and each goes on from the one before it, under the same author.
+  public static boolean areConsecutive(List<Edit> edits) {
+    for (int i = 1; i < edits.size(); i++) {
+      Edit before = edits.get(i - 1);
+      if (edits.get(i).number() != before.end() || !edits.get(i).author().equals(before.author())) {
+        return false;
+      }
+    }
+    return !edits.isEmpty();
   }
 
   /// Stops counting once a message is overfull.

@@ -19,6 +19,7 @@ import org.quillhouse.trials.bench.RefillBench;
 import org.quillhouse.trials.bench.SaturationBench;
 import org.quillhouse.trials.bench.SearchBench;
 import org.quillhouse.trials.bench.SlowLinkBench;
+import org.quillhouse.trials.bench.key.KeyBench;
 import org.quillhouse.trials.bench.text.TextBench;
 import org.quillhouse.trials.results.PageCommand;
 import picocli.CommandLine.Command;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Command;
     synopsisSubcommandLabel = "NAME",
     subcommands = {
       TextBench.class,
+      KeyBench.class,
       HotStoryBench.class,
       DeskBench.class,
       FailoverBench.class,

@@ -107,6 +107,7 @@ class ModulesTest {
           "trials.planted",
           "trials.results",
           "trials.bench",
+          "trials.bench.key",
           "trials.bench.load",
           "trials.bench.fixture",
           "trials.bench.harness",

@@ -23,6 +23,10 @@ public sealed interface ClusterReply extends Reply.ToNode {
   /// @param pingId that of the [Request.Ping] after which they were read, or 0
   record Clocks(long pingId, ClockReading reading) implements ClusterReply {}
 
+  /// Answers [ClusterRequest.AskForNews]. Every revocation on the sender's disk has gone ahead of
+  /// it.
+  record News(long ticket, ClockReading reading) implements ClusterReply {}
+
   /// How many eighths of a quarter of this node's heap its stories fill, from 0 to 8. It comes
   /// before a [Heartbeat] when it has changed, and is 0 on a new connection.
   record Fullness(int eighths) implements ClusterReply {}

@@ -17,6 +17,7 @@ import org.quillhouse.sync.protocol.ClusterReply.Heartbeat;
 import org.quillhouse.sync.protocol.ClusterReply.Holds;
 import org.quillhouse.sync.protocol.ClusterReply.Listing;
 import org.quillhouse.sync.protocol.ClusterReply.Moved;
+import org.quillhouse.sync.protocol.ClusterReply.News;
 import org.quillhouse.sync.protocol.ClusterReply.Noted;
 import org.quillhouse.sync.protocol.ClusterReply.Range;
 import org.quillhouse.sync.protocol.ClusterReply.Registered;
@@ -45,6 +46,7 @@ final class ClusterReplyCodec {
   private static final int AUDIENCE_SIZE = 43;
   private static final int NOTED = 44;
   private static final int COVERED = 45;
+  private static final int NEWS = 60;
   private static final int RANGE = 70;
 
   private ClusterReplyCodec() {}
@@ -68,6 +70,10 @@ final class ClusterReplyCodec {
       }
       case Clocks(long pingId, var reading) -> {
         begin(out, CLOCKS, pingId);
+        ValueCodecs.writeClocks(out, reading);
+      }
+      case News(long ticket, var reading) -> {
+        begin(out, NEWS, ticket);
         ValueCodecs.writeClocks(out, reading);
       }
       case Fullness(int eighths) -> begin(out, FULLNESS, eighths);
@@ -136,6 +142,7 @@ final class ClusterReplyCodec {
               readList(in, ValueCodecs::readPlacement));
       case HEARTBEAT -> new Heartbeat(ValueCodecs.readProgress(in));
       case CLOCKS -> new Clocks(in.readVarint(), ValueCodecs.readClocks(in));
+      case NEWS -> new News(in.readVarint(), ValueCodecs.readClocks(in));
       case FULLNESS -> new Fullness(in.readInt());
       case STARTED -> new Started(in.readString(), in.readVarint());
       case SUMMARIES -> new Summaries(readList(in, ClusterReplyCodec::readSummary));

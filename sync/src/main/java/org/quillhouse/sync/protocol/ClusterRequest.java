@@ -25,6 +25,9 @@ public sealed interface ClusterRequest extends Request.FromNode {
   /// The sender's clocks. It is the first request after [ClusterReply.Greeted].
   record TellClocks(ClockReading reading) implements ClusterRequest {}
 
+  /// Asks for [ClusterReply.News], on behalf of the offers that came in one turn (R9).
+  record AskForNews(long ticket) implements ClusterRequest {}
+
   /// Asks for a [ClusterReply.Summary] of each shard, giving the asker's own digest of it.
   record Compare(List<ShardDigest> shards) implements ClusterRequest {}
 

@@ -6,6 +6,7 @@ import static org.quillhouse.sync.protocol.ValueCodecs.readShard;
 import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
 
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.protocol.ClusterRequest.AskForNews;
 import org.quillhouse.sync.protocol.ClusterRequest.CheckStory;
 import org.quillhouse.sync.protocol.ClusterRequest.Compare;
 import org.quillhouse.sync.protocol.ClusterRequest.CountAudience;
@@ -37,6 +38,7 @@ final class ClusterRequestCodec {
   private static final int TELL_SIGNED_OFF = 40;
   private static final int NOTE = 41;
   private static final int COVER = 42;
+  private static final int ASK_FOR_NEWS = 60;
   private static final int FETCH_RANGE = 70;
 
   private ClusterRequestCodec() {}
@@ -56,6 +58,7 @@ final class ClusterRequestCodec {
         out.writeByte(TELL_CLOCKS);
         ValueCodecs.writeClocks(out, reading);
       }
+      case AskForNews(long ticket) -> begin(out, ASK_FOR_NEWS, ticket);
       case Compare(var shards) -> {
         out.writeByte(COMPARE);
         writeList(out, shards, ClusterRequestCodec::writeShardDigest);
@@ -127,6 +130,7 @@ final class ClusterRequestCodec {
               in.readVarint(),
               ValueCodecs.readProgress(in));
       case TELL_CLOCKS -> new TellClocks(ValueCodecs.readClocks(in));
+      case ASK_FOR_NEWS -> new AskForNews(in.readVarint());
       case COMPARE -> new Compare(readList(in, _ -> new ShardDigest(readShard(in), in.readLong())));
       case LIST_BUCKET ->
           new ListBucket(readShard(in), ValueCodecs.readBelow(in, Shards.MAX_BUCKETS));

@@ -6,18 +6,11 @@ import org.quillhouse.text.edit.Author;
 /// What a node asks of a home about one story that it has opened there: [Family#REPLICATION]. A
 /// field named `placement` is a [Placement#fingerprint].
 public sealed interface ReplicationRequest extends Request.FromNodeOnSubscription {
-  /// Edits that a node has taken in, and passes on to a home to be saved.
+  /// One author's consecutive edits, which a node has taken in and passes on to a home to be saved.
   ///
-  /// @param batch standalone
-  /// @param checksums for each edit, the sender's checksum of its author's steps up to its end
-  record Forward(int subscriptionId, byte[] batch, List<Long> checksums)
-      implements ReplicationRequest {}
-
-  /// The same for a page that a laptop has sealed, in the laptop's own bytes.
-  ///
-  /// @param checksum the sender's, of the author's steps up to the page's end
-  record ForwardPage(int subscriptionId, byte[] batch, long checksum)
-      implements ReplicationRequest {}
+  /// @param batch standalone. A page is in its laptop's own bytes.
+  /// @param checksum the sender's, of the author's steps up to the batch's end
+  record Forward(int subscriptionId, byte[] batch, long checksum) implements ReplicationRequest {}
 
   /// Says that two homes have voted for these steps, and asks the receiver to pledge them (R5).
   ///

@@ -8,7 +8,6 @@ import org.quillhouse.sync.protocol.ReplicationRequest.Announce;
 import org.quillhouse.sync.protocol.ReplicationRequest.AskForPledges;
 import org.quillhouse.sync.protocol.ReplicationRequest.Editor;
 import org.quillhouse.sync.protocol.ReplicationRequest.Forward;
-import org.quillhouse.sync.protocol.ReplicationRequest.ForwardPage;
 import org.quillhouse.sync.protocol.ReplicationRequest.Needed;
 import org.quillhouse.sync.protocol.ReplicationRequest.Pace;
 import org.quillhouse.sync.protocol.ReplicationRequest.Probe;
@@ -31,7 +30,6 @@ final class ReplicationRequestCodec {
   private static final int PACE = 87;
   private static final int NEEDED = 88;
   private static final int ANNOUNCE = 89;
-  private static final int FORWARD_PAGE = 100;
 
   private static final int ACCESS_RECORDS = 110;
 
@@ -49,13 +47,8 @@ final class ReplicationRequestCodec {
         writeList(out, votes, ValueCodecs::writeVote);
         out.writeBytes(batch);
       }
-      case Forward(int subscriptionId, byte[] batch, var checksums) -> {
+      case Forward(int subscriptionId, byte[] batch, long checksum) -> {
         begin(out, FORWARD, subscriptionId);
-        out.writeBytes(batch);
-        writeList(out, checksums, ByteWriter::writeLong);
-      }
-      case ForwardPage(int subscriptionId, byte[] batch, long checksum) -> {
-        begin(out, FORWARD_PAGE, subscriptionId);
         out.writeBytes(batch);
         out.writeLong(checksum);
       }
@@ -97,12 +90,11 @@ final class ReplicationRequestCodec {
 
   static ReplicationRequest read(int tag, ByteReader in) {
     return switch (tag) {
-      case FORWARD -> new Forward(in.readInt(), in.readBytes(), readList(in, ByteReader::readLong));
       case ASK_FOR_PLEDGES ->
           new AskForPledges(
               in.readInt(), in.readLong(), readList(in, ValueCodecs::readVote), in.readBytes());
       case TELL_SAVED -> new TellSaved(in.readInt(), readList(in, ValueCodecs::readVote));
-      case FORWARD_PAGE -> new ForwardPage(in.readInt(), in.readBytes(), in.readLong());
+      case FORWARD -> new Forward(in.readInt(), in.readBytes(), in.readLong());
       case QUARANTINE -> new Quarantine(in.readInt(), in.readAuthor());
       case EDITOR -> new Editor(in.readInt(), in.readString());
       case PROBE -> new Probe(in.readInt(), in.readVarint(), in.readBoolean());

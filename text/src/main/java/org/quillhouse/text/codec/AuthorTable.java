@@ -40,6 +40,12 @@ public final class AuthorTable {
 
   /// The author's number, or `size()` for a newcomer.
   int numberOf(Author author) {
+    // Most authors are the very same objects, and the others may then stay in cold memory.
+    for (int number = 0; number < Math.min(FEW, size()); number++) {
+      if (authors.get(number) == author) {
+        return number;
+      }
+    }
     for (int number = 0; number < Math.min(FEW, size()); number++) {
       if (authors.get(number).equals(author)) {
         return number;

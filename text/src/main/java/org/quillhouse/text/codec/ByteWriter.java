@@ -11,6 +11,8 @@ public final class ByteWriter {
   /// The most that [#take] keeps for the next use.
   private static final int KEPT_BYTES = 256;
 
+  private static final int SHORT_CHARS = 32;
+
   private byte[] bytes;
   private int size;
 
@@ -57,7 +59,24 @@ public final class ByteWriter {
   }
 
   public void writeString(String value) {
-    writeBytes(value.getBytes(UTF_8));
+    if (isShortAscii(value)) {
+      writeVarint(value.length());
+      makeRoom(value.length());
+      for (int i = 0; i < value.length(); i++) {
+        bytes[size++] = (byte) value.charAt(i);
+      }
+    } else {
+      writeBytes(value.getBytes(UTF_8));
+    }
+  }
+
+  /// Such a string, as a user's name or a story's id usually is, needs no array of its own.
+  private static boolean isShortAscii(String value) {
+    boolean isSo = value.length() <= SHORT_CHARS;
+    for (int i = 0; isSo && i < value.length(); i++) {
+      isSo = value.charAt(i) < 0x80;
+    }
+    return isSo;
   }
 
   /// The length, then the bytes.

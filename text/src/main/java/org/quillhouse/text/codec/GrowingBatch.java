@@ -5,9 +5,15 @@ import org.quillhouse.text.edit.Edit;
 /// A [Batch] in row form that edits can be added to, and that encodes each only once. For one
 /// thread.
 public final class GrowingBatch {
-  private final ByteWriter rows = new ByteWriter();
-  private final EditWriter writer = new EditWriter(Columns.allIn(rows), new AuthorTable());
+  private final ByteWriter rows;
+  private final EditWriter writer;
   private int count;
+
+  /// @param bytes the room to start with, which lies next to the rest of this object in memory
+  public GrowingBatch(int bytes) {
+    rows = new ByteWriter(bytes);
+    writer = new EditWriter(Columns.allIn(rows), new AuthorTable());
+  }
 
   public void add(Edit edit) {
     writer.write(edit);

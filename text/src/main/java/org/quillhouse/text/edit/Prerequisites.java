@@ -94,6 +94,20 @@ public final class Prerequisites {
     return steps;
   }
 
+  /// Whether any of [#referencesOf] is another author's. It allocates nothing.
+  public static boolean refersToOthers(Edit edit) {
+    CausalStamp stamp = edit.stamp();
+    return (stamp != null && !stamp.saw().isEmpty())
+        || switch (edit) {
+          case Edit.Insert insert -> {
+            Id parent = insert.parent();
+            yield parent != null && !parent.author().equals(edit.author());
+          }
+          case Edit.Delete delete -> !delete.target().author().equals(edit.author());
+          case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> false;
+        };
+  }
+
   private static @Nullable ApplyResult obstacle(KnownSteps known, Author author, int from, int to) {
     if (known.count(author) < to) {
       return new ApplyResult.Missing(new Id(author, to - 1));

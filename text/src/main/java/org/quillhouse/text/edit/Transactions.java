@@ -61,7 +61,8 @@ public final class Transactions {
     Author author = edits.getFirst().author();
     int next = edits.getFirst().number();
     int transactionEnd = 0;
-    for (Edit edit : edits) {
+    for (int i = 0; i < edits.size(); i++) {
+      Edit edit = edits.get(i);
       boolean begins = edit.transactionSteps() > 0;
       if (edit.number() != next
           || !edit.author().equals(author)
@@ -76,6 +77,11 @@ public final class Transactions {
 
   /// Whether `edits`, which [#areWholeAndConsecutive], are their author's next steps and all apply.
   public static boolean allApply(List<Edit> edits, KnownSteps known) {
+    if (edits.size() == 1) {
+      Edit key = edits.getFirst();
+      return key.number() == known.count(key.author())
+          && Prerequisites.check(key, known) instanceof ApplyResult.Applied;
+    }
     var soFar = new WithParts(known, edits);
     for (Edit edit : edits) {
       if (edit.number() != soFar.count

@@ -82,9 +82,10 @@ class GuestRelayCostTest {
 
   private void count(Request request) {
     subscriptions += request instanceof Request.Open ? 1 : 0;
-    pages += request instanceof ReplicationRequest.ForwardPage ? 1 : 0;
     if (request instanceof ReplicationRequest.Forward forward) {
-      editsInRows += Batch.countOf(forward.batch());
+      boolean isPage = Batch.isPacked(forward.batch());
+      pages += isPage ? 1 : 0;
+      editsInRows += isPage ? 0 : Batch.countOf(forward.batch());
     }
   }
 }

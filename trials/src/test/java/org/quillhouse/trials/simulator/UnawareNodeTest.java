@@ -1,7 +1,12 @@
 package org.quillhouse.trials.simulator;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -9,9 +14,13 @@ import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.protocol.ClusterRequest;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.sync.protocol.RequestCodec;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
+import org.quillhouse.trials.simulator.world.SimSocket;
 
 /// A node that may have missed a revocation takes no edits (promise 22), and honest users lose only
 /// a moment by that.
@@ -143,6 +152,48 @@ class UnawareNodeTest {
     assertThat(ana.refusals).isEmpty();
   }
 
+  /// One of the two is the node that is asked for news, and neither is a home of the story.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aKeyWaitsOnlyMillisecondsLongerIfTheNodeThatIsAskedForNewsHasStopped(int which) {
+    List<Server> guests = cluster.servers.stream().filter(it -> !it.isHomeOf("verdict")).toList();
+    OpenStory story = openAndSave(cluster.laptop("ana", guests.get(2), true), "verdict");
+    story.insert(0, "x");
+    int calmMillis = millisToSave(story);
+
+    guests.get(which).process().pause();
+    story.insert(0, "x");
+
+    assertThat(millisToSave(story)).isLessThanOrEqualTo(calmMillis + 6);
+  }
+
+  @Test
+  void theOffersOfOneTurnShareOneQuestionForNews() {
+    Laptop ana = cluster.laptop("ana", server, true);
+    var stories = IntStream.range(0, 20).mapToObj(i -> openAndSave(ana, "story" + i)).toList();
+    var questions = new ArrayList<Request>();
+    cluster.observe((_, _) ->
+        new SimSocket.Observer() {
+          @Override
+          public void onRequest(byte[] message) {
+            if (RequestCodec.decode(message) instanceof ClusterRequest.AskForNews question) {
+              questions.add(question);
+            }
+          }
+
+          @Override
+          public void onReply(byte[] message) {}
+        });
+
+    server.process().pause();
+    stories.forEach(story -> story.insert(0, "x"));
+    cluster.pass(5);
+    server.process().resume();
+    stories.forEach(this::millisToSave);
+
+    assertThat(questions).hasSize(1);
+  }
+
   @Test
   void nobodyIsRefusedByANodeThatWasOnlySlow() {
     Laptop ana = cluster.laptop("ana", server, true);
@@ -179,7 +230,8 @@ class UnawareNodeTest {
     OpenStory story = openAndSave(cluster.laptop("mallory", server, true), "verdict");
     Runnable heal = cluster.cutOff(server);
     long keptBefore = keptBytes();
-    story.insert(0, "Not ");
+    story.insert(
+        0, new Random(1).ints(2_000, 'a', 'z').mapToObj(Character::toString).collect(joining()));
     cluster.pass(100);
     assertThat(keptBytes()).isGreaterThan(keptBefore);
 
@@ -209,6 +261,15 @@ class UnawareNodeTest {
 
   private long keptBytes() {
     return server.node.quotas().get(Limit.KEPT_BYTES).used();
+  }
+
+  private int millisToSave(OpenStory story) {
+    int millis = 0;
+    for (; story.unsaved() > 0 && millis < 1_000; millis++) {
+      cluster.pass(1);
+    }
+    assertThat(story.unsaved()).isZero();
+    return millis;
   }
 
   private long unsavedBytesAfterASuspension(int timeOfDayMissedMillis) {

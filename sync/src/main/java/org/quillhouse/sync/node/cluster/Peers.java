@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Network;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -32,6 +33,12 @@ public final class Peers {
   private final Member self;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final NewsRequests news;
+  private final CoalescingTimer clockCheck;
+
+  /// Whom to ask for news and clocks. They are chosen again at each tick.
+  private List<Peer> informants = List.of();
+
+  private long clocksWantedAsOfMillis;
   private List<Member> members = List.of();
   private long runningMillis;
 
@@ -41,7 +48,8 @@ public final class Peers {
     this.network = network;
     this.cluster = cluster;
     this.self = context.self();
-    news = new NewsRequests(context.clock(), this::askTwoForClocks);
+    news = new NewsRequests(context.clock(), this::informants);
+    clockCheck = new CoalescingTimer(context.clock(), this::askForClocks);
   }
 
   public void restore(List<Member> configured, NodeMetadata metadata) {
@@ -88,9 +96,11 @@ public final class Peers {
         .toList();
   }
 
-  /// Compares clocks with other nodes in a moment, once for all who ask meanwhile.
+  /// Compares clocks with other nodes in a moment, once for all who ask meanwhile. The present
+  /// millisecond would not do, since an earlier ping may have been sent in it.
   public void checkClocks() {
-    news.ask();
+    clocksWantedAsOfMillis = context.clock().nowMillis() + 1;
+    clockCheck.runWithin(1);
   }
 
   public NewsRequests news() {
@@ -101,15 +111,29 @@ public final class Peers {
     return cluster.clusterTime();
   }
 
-  /// Two, so that one that has just stopped delays nothing. Only another rack's clock settles the
-  /// time.
-  private void askTwoForClocks() {
-    Stream.concat(fellows().stream().map(this::get).toList().stream(), peers.values().stream())
-        .filter(Peer::isAnswering)
-        .distinct()
-        .sorted(Comparator.comparing(it -> it.rack().equals(self.rack())))
-        .limit(2)
-        .forEach(Peer::askForClocks);
+  private void askForClocks() {
+    if (context.clock().nowMillis() < clocksWantedAsOfMillis) {
+      clockCheck.runWithin(1);
+    }
+    informants().forEach(Peer::askForClocks);
+  }
+
+  /// Two, so that one that has just stopped delays little. Only another rack's word counts. Fellow
+  /// homes come first, since a busy node has a packet for them anyway.
+  private List<Peer> informants() {
+    if (informants.size() < 2
+        || !informants.getFirst().isAnswering()
+        || !informants.getLast().isAnswering()) {
+      informants =
+          Stream.concat(
+                  fellows().stream().map(this::get).toList().stream(), peers.values().stream())
+              .filter(Peer::isAnswering)
+              .distinct()
+              .sorted(Comparator.comparing(it -> it.rack().equals(self.rack())))
+              .limit(2)
+              .toList();
+    }
+    return informants;
   }
 
   public List<Member> members() {
@@ -185,8 +209,12 @@ public final class Peers {
   }
 
   public boolean reachedAnotherRackLately() {
-    return peers.values().stream()
-        .anyMatch(peer -> peer.wasReachedLately() && isInAnotherRack(peer));
+    for (Peer peer : peers.values()) {
+      if (peer.wasReachedLately() && isInAnotherRack(peer)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isInAnotherRack(Peer peer) {
@@ -237,6 +265,8 @@ public final class Peers {
   public void tick(long elapsedMillis) {
     runningMillis += elapsedMillis;
     List.copyOf(peers.values()).forEach(peer -> peer.tick(elapsedMillis));
+    informants = List.of();
+    news.tick();
     cluster.witnesses().tick();
     cluster.clusterTime().tick(name -> get(name).hasAddress());
   }

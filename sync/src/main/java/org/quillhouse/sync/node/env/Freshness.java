@@ -52,9 +52,12 @@ public final class Freshness {
   }
 
   /// `peer` read its clocks after a ping that was sent at `pingedMillis`.
-  public synchronized void onPeerClocks(String peer, ClockReading theirs, long pingedMillis) {
-    peerClocks.note(peer, theirs, pingedMillis);
+  ///
+  /// @return whether [#since] now knows of any suspension before that ping
+  public synchronized boolean onPeerClocks(String peer, ClockReading theirs, long pingedMillis) {
+    boolean isChecked = peerClocks.note(peer, theirs, pingedMillis);
     awakeSinceMillis = Math.max(awakeSinceMillis, peerClocks.awakeSinceMillis());
+    return isChecked;
   }
 
   /// Call it often, or a clock that was set back could hide a later suspension.

@@ -32,11 +32,12 @@ final class PeerClocks {
     return checkedUntilMillis;
   }
 
-  void note(String peer, ClockReading theirs, long pingedMillis) {
+  /// Returns false for the first reading of a clock, which shows nothing.
+  boolean note(String peer, ClockReading theirs, long pingedMillis) {
     long now = clock.nowMillis();
     Reading before = latest.put(peer, new Reading(theirs, pingedMillis, now));
     if (before == null || before.theirs().boot() != theirs.boot()) {
-      return;
+      return false;
     }
     long ownMillis = now - before.pingedMillis();
     long missedMillis = theirs.machineMillis() - before.theirs().machineMillis() - ownMillis;
@@ -47,5 +48,6 @@ final class PeerClocks {
       awakeSinceMillis = Math.max(awakeSinceMillis, before.answeredMillis());
     }
     checkedUntilMillis = Math.max(checkedUntilMillis, pingedMillis);
+    return true;
   }
 }

@@ -16,7 +16,7 @@ import org.quillhouse.sync.node.quorum.Objections;
 import org.quillhouse.sync.node.quorum.ReadQuorum;
 import org.quillhouse.sync.node.quorum.WriteQuorum;
 import org.quillhouse.sync.node.replica.AuthorProgress;
-import org.quillhouse.sync.node.replica.SealedPage;
+import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.replica.UserShareLimits;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Presence;
@@ -100,6 +100,11 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     return peer;
   }
 
+  @Override
+  public int id() {
+    return subscriptionId;
+  }
+
   PeerDownload download() {
     return download;
   }
@@ -146,7 +151,8 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
 
   @Override
   public void onConnected() {
-    subscriptionId = peer.newSubscription(this);
+    subscriptionId = peer.newSubscriptionId();
+    peer.subscribe(this);
     state = State.OPENING;
     openedAtMillis = clock.nowMillis();
     download.onSubscribed();
@@ -241,15 +247,9 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     }
   }
 
-  void offer(byte[] batch, List<Long> checksums) {
+  void offer(byte[] batch, long checksum) {
     if (isHome() && state != State.CLOSED) {
-      peer.send(new ReplicationRequest.Forward(subscriptionId, batch, checksums));
-    }
-  }
-
-  void offerPage(byte[] batch, long checksum) {
-    if (isHome() && state != State.CLOSED) {
-      peer.send(new ReplicationRequest.ForwardPage(subscriptionId, batch, checksum));
+      peer.send(new ReplicationRequest.Forward(subscriptionId, batch, checksum));
     }
   }
 
@@ -279,10 +279,10 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     int sent = 0;
     for (int at = 0; at < edits.size(); at = Math.max(at + 1, sent)) {
       AuthorProgress progress = story.replica().get(edits.get(at).author());
-      SealedPage page = progress.pageAtStartOf(edits.subList(at, edits.size()));
+      CheckedBatch page = progress.pageAtStartOf(edits.subList(at, edits.size()));
       if (page != null) {
         offerInRows(edits.subList(sent, at));
-        offerPage(page.batch(), progress.sumAt(page.end()));
+        offer(page.batch(), progress.sumAt(page.end()));
         sent = at + page.edits().size();
       }
     }
@@ -290,8 +290,8 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   }
 
   private void offerInRows(List<Edit> edits) {
-    EditLists.cut(edits)
-        .forEach(part -> offer(Batch.encode(part), story.replica().checksumsAfter(part)));
+    EditLists.cutByAuthor(edits)
+        .forEach(part -> offer(Batch.encode(part), story.replica().checksumAfter(part.getLast())));
   }
 
   /// How far the home has each author saved, or with the same content as here. A guest offers such
@@ -403,7 +403,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   private void onVotes(ReplicationReply.Votes durable) {
     if (isHome() && durable.placement() == story.shard().fingerprint()) {
       writeQuorum.setProvisional(slot, durable.provisional());
-      durable.votes().forEach(vote -> writeQuorum.vote(slot, vote, durable.pledged()));
+      writeQuorum.vote(slot, durable.votes(), durable.pledged());
       if (writeQuorum.hasDecided()) {
         story.settle();
       }

@@ -13,7 +13,7 @@ import org.quillhouse.sync.node.copying.PeerDownloads;
 import org.quillhouse.sync.node.copying.StorySync;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.quorum.ReadQuorum;
-import org.quillhouse.sync.node.replica.SealedPage;
+import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Presence;
@@ -133,22 +133,28 @@ public final class Upstreams {
     return drawProbe();
   }
 
+  public boolean isAboutToProbe() {
+    return !probeIsSent;
+  }
+
   long probe(Upstream upstream) {
     upstream.wantReport();
     return drawProbe();
   }
 
   public void offer(List<Edit> edits) {
-    for (List<Edit> part : EditLists.cut(edits)) {
-      byte[] batch = Batch.encode(part);
-      List<Long> checksums = story.replica().checksumsAfter(part);
-      upstreams.forEach(upstream -> upstream.offer(batch, checksums));
-    }
+    EditLists.cutByAuthor(edits).forEach(part -> offer(Batch.encode(part), part.getLast()));
   }
 
-  public void offer(SealedPage page) {
-    long checksum = story.replica().get(page.author()).sumAt(page.end());
-    upstreams.forEach(upstream -> upstream.offerPage(page.batch(), checksum));
+  public void offer(CheckedBatch whole) {
+    offer(whole.batch(), whole.edits().getLast());
+  }
+
+  private void offer(byte[] batch, Edit last) {
+    long checksum = story.replica().checksumAfter(last);
+    for (int i = 0; i < upstreams.size(); i++) {
+      upstreams.get(i).offer(batch, checksum);
+    }
   }
 
   /// Tells the homes that do not follow this node that these steps are saved.

@@ -1,16 +1,15 @@
 package org.quillhouse.sync.node.pacing;
 
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.text.ByteBudget;
 import org.quillhouse.text.codec.Batch;
-import org.quillhouse.text.edit.Edit;
 
 /// One subscription's offers that wait for [PageChecks], and those that must stay behind them. They
 /// are taken in the order in which they came, while other subscriptions' keystrokes pass them.
@@ -42,8 +41,8 @@ public final class OfferQueue {
   private record Offer(
       byte @Nullable [] batch,
       long bytes,
-      Supplier<PageChecks.Checked> now,
-      Consumer<PageChecks.Checked> take) {}
+      Supplier<CheckedBatch> now,
+      Consumer<CheckedBatch> take) {}
 
   private final PageChecks checks;
   private final Clock clock;
@@ -73,16 +72,16 @@ public final class OfferQueue {
     return waiting.isEmpty();
   }
 
-  public void addPage(byte[] batch, Consumer<PageChecks.Checked> take) {
+  public void addPage(byte[] batch, Consumer<CheckedBatch> take) {
     add(
         new Offer(
             batch, (long) OBJECTS_BYTES + batch.length, () -> checks.check(batch).get(), take));
   }
 
   /// For edits that have been decoded, and must not pass the pages before them.
-  public void addEdits(List<Edit> edits, Consumer<PageChecks.Checked> take) {
-    long bytes = EditLists.weight(edits) + OBJECTS_BYTES * (edits.size() + 1L);
-    add(new Offer(null, bytes, () -> new PageChecks.Checked(edits, null), take));
+  public void addEdits(CheckedBatch checked, Consumer<CheckedBatch> take) {
+    long bytes = EditLists.weight(checked.edits()) + OBJECTS_BYTES * (checked.edits().size() + 1L);
+    add(new Offer(null, bytes, () -> checked, take));
   }
 
   public void takeAllNow() {

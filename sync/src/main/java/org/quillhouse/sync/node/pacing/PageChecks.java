@@ -6,9 +6,8 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
-import org.quillhouse.sync.node.replica.SealedPage;
+import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.Batch;
@@ -21,9 +20,6 @@ import org.quillhouse.text.edit.Edit;
 public final class PageChecks {
   /// Enough that the node's thread need not wait for the next.
   private static final int MAX_UNDER_WAY = 4;
-
-  /// @param page null unless the edits can be kept as the bytes that they came in
-  public record Checked(List<Edit> edits, @Nullable SealedPage page) {}
 
   private final Clock clock;
   private final Checksum checksum;
@@ -43,7 +39,7 @@ public final class PageChecks {
   }
 
   /// `then` gets what gives the result, or throws if the batch is malformed.
-  void checkInBackground(byte[] batch, Consumer<Supplier<Checked>> then) {
+  void checkInBackground(byte[] batch, Consumer<Supplier<CheckedBatch>> then) {
     underWay++;
     clock.inBackground(
         () -> check(batch),
@@ -55,10 +51,10 @@ public final class PageChecks {
   }
 
   /// Any thread may call this.
-  Supplier<Checked> check(byte[] batch) {
+  Supplier<CheckedBatch> check(byte[] batch) {
     try {
       List<Edit> edits = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
-      var checked = new Checked(edits, SealedPage.of(batch, edits, checksum));
+      var checked = CheckedBatch.of(batch, edits, checksum);
       return () -> checked;
     } catch (MalformedException e) {
       return () -> {

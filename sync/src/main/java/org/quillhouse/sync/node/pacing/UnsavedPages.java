@@ -1,7 +1,7 @@
 package org.quillhouse.sync.node.pacing;
 
 import java.util.ArrayDeque;
-import org.quillhouse.sync.node.replica.SealedPage;
+import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.text.edit.Edit;
 
@@ -15,7 +15,7 @@ public final class UnsavedPages {
   private final DelayWindow window = new DelayWindow(DelayWindow.MOST_PAGES);
   private final ArrayDeque<Edit> lastEdits = new ArrayDeque<>();
 
-  public void add(SealedPage page, long nowMillis) {
+  public void add(CheckedBatch page, long nowMillis) {
     // Only the last step, since this may be kept for as long as the subscription.
     lastEdits.add(page.edits().getLast().slice(page.end() - 1, page.end()));
     window.onSent(nowMillis);

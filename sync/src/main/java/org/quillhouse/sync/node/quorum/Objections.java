@@ -9,7 +9,7 @@ import org.quillhouse.text.edit.Author;
 /// What the homes have said against the unsaved steps that this node has of one story (R5).
 public final class Objections {
   /// For each author, the slots that have objected to this node's content, and from which step.
-  private final Map<Author, Map<Integer, Integer>> contradicted = new HashMap<>();
+  private Map<Author, Map<Integer, Integer>> contradicted = Collections.emptyMap();
 
   /// For each author, the slots that have quarantined it with nothing unsaved, and at how many
   /// steps.
@@ -17,6 +17,7 @@ public final class Objections {
 
   /// The home in `slot` objects from the step `number` on, and `saved` steps are saved here.
   public void onContradicted(int slot, Author author, int number, int saved) {
+    contradicted = contradicted.isEmpty() ? new HashMap<>() : contradicted;
     var homes = contradicted.computeIfAbsent(author, _ -> new HashMap<>());
     // A difference over a step that has since been saved is over.
     homes.values().removeIf(from -> from < saved);

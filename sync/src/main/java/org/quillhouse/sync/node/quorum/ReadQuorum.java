@@ -1,6 +1,7 @@
 package org.quillhouse.sync.node.quorum;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -30,9 +31,12 @@ public final class ReadQuorum {
     }
   }
 
+  /// Shared, so that a key finds it in the processor's cache.
+  private static final SequencedSet<Ticket> NOBODY = Collections.emptyNavigableSet();
+
   private final Meters meters;
   private final List<CatchUpTargets> slots = new ArrayList<>();
-  private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
+  private SequencedSet<Ticket> waiting = NOBODY;
 
   public ReadQuorum(StoryReplica replica, Meters meters) {
     this.meters = meters;
@@ -50,6 +54,7 @@ public final class ReadQuorum {
   /// @param probe one that has been drawn since the request came, and not yet sent
   public Ticket await(long probe, Runnable onPass) {
     var ticket = new Ticket(probe, onPass);
+    waiting = waiting.isEmpty() ? new LinkedHashSet<>() : waiting;
     waiting.add(ticket);
     meters.count(Meter.READS_WAITING);
     return ticket;
@@ -57,7 +62,8 @@ public final class ReadQuorum {
 
   /// Returns whether the ticket was still waiting.
   public boolean withdraw(Ticket ticket) {
-    boolean removed = waiting.remove(ticket);
+    boolean removed = !waiting.isEmpty() && waiting.remove(ticket);
+    waiting = waiting.isEmpty() ? NOBODY : waiting;
     meters.add(Meter.READS_WAITING, removed ? -1 : 0);
     return removed;
   }

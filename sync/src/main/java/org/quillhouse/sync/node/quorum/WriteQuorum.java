@@ -1,6 +1,7 @@
 package org.quillhouse.sync.node.quorum;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,7 @@ public final class WriteQuorum {
 
   private final StoryReplica replica;
   private final Listener listener;
-  private final Map<Author, List<EarlyVote>> earlyVotes = new HashMap<>();
+  private Map<Author, List<EarlyVote>> earlyVotes = Collections.emptyMap();
 
   /// Authors with enough votes or pledges for more than is saved. They wait only for what their
   /// edits refer to.
@@ -53,8 +54,15 @@ public final class WriteQuorum {
         isProvisional ? provisionalSlots | (1 << slot) : provisionalSlots & ~(1 << slot);
   }
 
+  public void vote(int slot, List<Vote> votes, boolean pledged) {
+    for (int i = 0; i < votes.size(); i++) {
+      vote(slot, votes.get(i), pledged);
+    }
+  }
+
   public void vote(int slot, Vote vote, boolean pledged) {
     if (!tryCount(slot, vote, pledged)) {
+      earlyVotes = earlyVotes.isEmpty() ? new HashMap<>() : earlyVotes;
       List<EarlyVote> early = earlyVotes.computeIfAbsent(vote.author(), _ -> new ArrayList<>(2));
       if (early.size() == MAX_EARLY_VOTES) {
         // Keep the oldest, which can be counted first, and each slot's newest, which may be its

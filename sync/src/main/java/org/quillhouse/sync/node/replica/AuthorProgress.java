@@ -4,6 +4,7 @@ import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,9 @@ public final class AuthorProgress {
   /// A list of so few entries is used again, and a longer one gives its memory back.
   private static final int FEW_ENTRIES = 10;
 
+  /// Their array is made with this object, so that it lies next to it in memory.
+  private static final int USUAL_ENTRIES = 6;
+
   public final Author author;
   final StoryUsageByUser.Account usage = new StoryUsageByUser.Account();
 
@@ -71,9 +75,12 @@ public final class AuthorProgress {
   private final Checksum checksum;
 
   /// The unsaved edits, in order, from the index `head` on. Those before it are saved.
-  private ArrayList<Unsaved> entries = new ArrayList<>(0);
+  private ArrayList<Unsaved> entries = new ArrayList<>(USUAL_ENTRIES);
 
   private int head;
+
+  /// That of the last entry, which may be in cold memory.
+  private int lastInsertsFrom;
 
   /// Where each unsaved transaction starts, and where it ends. Null while there is none.
   private @Nullable TreeMap<Integer, Integer> transactions;
@@ -94,7 +101,7 @@ public final class AuthorProgress {
   private int unacknowledgedPlace;
 
   /// The pages among the unsaved edits, in order. One that is cut is forgotten, and its edits stay.
-  private final List<SealedPage> pages = new ArrayList<>(0);
+  private List<CheckedBatch> pages = Collections.emptyList();
 
   private int saved;
   private long savedSum;
@@ -280,7 +287,7 @@ public final class AuthorProgress {
       MeasuredParts parts, long order, long nowMillis, boolean fromLaptop, int graceMillis) {
     List<Edit> edits = parts.edits();
     entries.ensureCapacity(entries.size() + edits.size());
-    int insertsFrom = entries.isEmpty() ? 0 : entries.getLast().insertsFrom();
+    int insertsFrom = entries.isEmpty() ? 0 : lastInsertsFrom;
     for (int i = 0; i < edits.size(); i++) {
       Edit edit = edits.get(i);
       checkState(edit.number() == applied, "an author's steps apply in order");
@@ -306,21 +313,23 @@ public final class AuthorProgress {
               parts.isLarge(graceMillis),
               insertsFrom));
     }
+    lastInsertsFrom = insertsFrom;
   }
 
   /// The edits that were added last are those of `page`.
-  void markPage(SealedPage page) {
+  void markPage(CheckedBatch page) {
+    pages = pages.isEmpty() ? new ArrayList<>() : pages;
     pages.add(page);
   }
 
   /// The page that begins at the first unsaved step, if any does.
-  @Nullable SealedPage nextPage() {
+  @Nullable CheckedBatch nextPage() {
     return !pages.isEmpty() && pages.getFirst().from() == saved ? pages.getFirst() : null;
   }
 
   /// The unsaved page whose edits are the first of `edits`, if there is one.
-  public @Nullable SealedPage pageAtStartOf(List<Edit> edits) {
-    for (SealedPage page : pages) {
+  public @Nullable CheckedBatch pageAtStartOf(List<Edit> edits) {
+    for (CheckedBatch page : pages) {
       int size = page.edits().size();
       if (page.from() == edits.getFirst().number()) {
         return size <= edits.size() && page.edits().equals(edits.subList(0, size)) ? page : null;
@@ -331,7 +340,7 @@ public final class AuthorProgress {
 
   /// Counts all of [#nextPage] as saved.
   void saveNextPage() {
-    SealedPage page = pages.removeFirst();
+    CheckedBatch page = pages.removeFirst();
     saved = page.end();
     savedSum += page.parts().sum();
     if (transactions != null) {
@@ -345,7 +354,7 @@ public final class AuthorProgress {
   /// Adds the unsaved edits to `unlogged`, in order.
   void addUnsavedTo(UnloggedEdits unlogged) {
     int index = head;
-    for (SealedPage page : pages) {
+    for (CheckedBatch page : pages) {
       for (int first = indexOf(page.from()); index < first; index++) {
         unlogged.add(entries.get(index).edit());
       }
@@ -411,7 +420,7 @@ public final class AuthorProgress {
     }
     checkState(end == applied && sum == appliedSum, "the edits do not add up to what is applied");
     checkState(durable <= applied && pledged <= applied, "a vote is past the last step");
-    for (SealedPage page : pages) {
+    for (CheckedBatch page : pages) {
       checkState(
           between(page.from(), page.end()).stream()
               .map(Unsaved::edit)
@@ -448,6 +457,7 @@ public final class AuthorProgress {
     }
     dropSavedEntries();
     entries.trimToSize();
+    lastInsertsFrom = entries.isEmpty() ? 0 : entries.getLast().insertsFrom();
     return removed.stream().map(Unsaved::edit).toList();
   }
 

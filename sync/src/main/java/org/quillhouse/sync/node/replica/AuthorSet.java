@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.replica;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /// Some of a story's authors, in no particular order. Every keystroke enters and leaves several
 /// such sets, so none of that hashes or allocates: each [AuthorProgress] knows its place in each
@@ -30,7 +31,10 @@ public final class AuthorSet extends AbstractList<AuthorProgress> {
   private final Kind kind;
 
   /// Places from `size` on keep their last author, who lives as long as the story does anyway.
-  private AuthorProgress[] members = NONE;
+  private @Nullable AuthorProgress first;
+
+  /// Those after the first. Most sets have one member at most, and never read this.
+  private AuthorProgress[] others = NONE;
 
   private int size;
 
@@ -45,13 +49,13 @@ public final class AuthorSet extends AbstractList<AuthorProgress> {
 
   @Override
   public AuthorProgress get(int index) {
-    return members[Objects.checkIndex(index, size)];
+    return at(Objects.checkIndex(index, size));
   }
 
   public void include(AuthorProgress progress) {
     if (!includes(progress)) {
-      if (size == members.length) {
-        members = Arrays.copyOf(members, 2 * size + 1);
+      if (size > 0 && size > others.length) {
+        others = Arrays.copyOf(others, 2 * size);
       }
       modCount++;
       put(size++, progress);
@@ -62,13 +66,13 @@ public final class AuthorSet extends AbstractList<AuthorProgress> {
   public void exclude(AuthorProgress progress) {
     if (includes(progress)) {
       modCount++;
-      put(progress.placeIn(kind), members[--size]);
+      put(progress.placeIn(kind), at(--size));
     }
   }
 
   public boolean includes(AuthorProgress progress) {
     int place = progress.placeIn(kind);
-    return place < size && members[place] == progress;
+    return place < size && at(place) == progress;
   }
 
   @Override
@@ -87,8 +91,14 @@ public final class AuthorSet extends AbstractList<AuthorProgress> {
   private void put(int place, AuthorProgress progress) {
     progress.setPlaceIn(kind, place);
     // The collector rescans an old object after any reference is stored in it, even the same one.
-    if (members[place] != progress) {
-      members[place] = progress;
+    if (place == 0 && first != progress) {
+      first = progress;
+    } else if (place > 0 && others[place - 1] != progress) {
+      others[place - 1] = progress;
     }
+  }
+
+  private AuthorProgress at(int place) {
+    return place == 0 ? Objects.requireNonNull(first) : others[place - 1];
   }
 }

@@ -20,16 +20,18 @@ import org.quillhouse.text.history.Version;
 /// a value that is rewritten in memory, so some tens of keystrokes cost the store one entry.
 final class LogRecords {
   private static final int FULL_BYTES = 256;
+  private static final int ROW_BYTES = 16;
   private static final int FULL_PLEDGES = 8;
 
-  private record Open<T>(byte[] key, T content) {}
+  private record OpenPledges(byte[] key, Map<Author, Integer> content) {}
 
   private final String story;
   private int editRecords;
   private int pledgeRecords;
   private int additions;
-  private @Nullable Open<GrowingBatch> lastEdits;
-  private @Nullable Open<Map<Author, Integer>> lastPledges;
+  private @Nullable GrowingBatch lastEdits;
+  private byte[] lastEditsKey = {};
+  private @Nullable OpenPledges lastPledges;
 
   LogRecords(String story, LoadedReplica loaded) {
     this.story = story;
@@ -49,19 +51,28 @@ final class LogRecords {
 
   /// A large paste takes several records, so that a read can stop for memory between them.
   void addEdits(List<Edit> edits, List<Disk.Change> changes) {
-    if (edits.isEmpty()) {
-      return;
+    if (edits.size() == 1) {
+      addToLast(edits, changes);
+    } else {
+      EditLists.cut(edits).forEach(some -> addToLast(some, changes));
     }
-    for (List<Edit> some : EditLists.cut(edits)) {
-      Open<GrowingBatch> last =
-          lastEdits != null
-              ? lastEdits
-              : new Open<>(DiskLayout.batch(story, Section.LOG, editRecords++), new GrowingBatch());
-      some.forEach(last.content()::add);
-      byte[] batch = last.content().toBytes();
-      changes.add(new Disk.Put(last.key(), batch));
-      additions++;
-      lastEdits = batch.length < FULL_BYTES ? last : null;
+  }
+
+  private void addToLast(List<Edit> edits, List<Disk.Change> changes) {
+    GrowingBatch last = lastEdits;
+    if (last == null) {
+      lastEditsKey = DiskLayout.batch(story, Section.LOG, editRecords++);
+      last = new GrowingBatch(FULL_BYTES + ROW_BYTES);
+      lastEdits = last;
+    }
+    for (int i = 0; i < edits.size(); i++) {
+      last.add(edits.get(i));
+    }
+    byte[] batch = last.toBytes();
+    changes.add(new Disk.Put(lastEditsKey, batch));
+    additions++;
+    if (batch.length >= FULL_BYTES) {
+      lastEdits = null;
     }
   }
 
@@ -75,10 +86,10 @@ final class LogRecords {
     if (pledgers.isEmpty()) {
       return;
     }
-    Open<Map<Author, Integer>> last =
+    OpenPledges last =
         lastPledges != null
             ? lastPledges
-            : new Open<>(
+            : new OpenPledges(
                 DiskLayout.batch(story, Section.PLEDGED, pledgeRecords++), new HashMap<>());
     pledgers.forEach(it -> last.content().merge(it.author, it.pledged(), Math::max));
     changes.add(DiskLayout.put(last.key(), Version.of(last.content())::write));

@@ -65,7 +65,7 @@ public final class MeasuredParts {
     return edits;
   }
 
-  /// Exactly these edits as bytes, if they are a [SealedPage].
+  /// Exactly these edits as bytes, if they are a [CheckedBatch].
   byte @Nullable [] batch() {
     return batch;
   }

@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.replica;
 import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,10 @@ public final class SnapshotPages {
   private final StoryUsageByUser usage;
   private final SavedChecksums checksums;
   private final List<Page> pages = new ArrayList<>();
+
+  /// For each index up to the number of pages, the weight of the pages before it.
+  private long[] weightsBefore = {0};
+
   private Version sealed = Version.EMPTY;
 
   /// Where the transactions end that the pages stop in the middle of.
@@ -100,7 +105,7 @@ public final class SnapshotPages {
   }
 
   long weightFrom(int index) {
-    return pages.subList(index, pages.size()).stream().mapToLong(Page::weight).sum();
+    return weightsBefore[pages.size()] - weightsBefore[index];
   }
 
   /// Whether the tail is empty, so that a page packed elsewhere can be the next one here.
@@ -123,6 +128,10 @@ public final class SnapshotPages {
         reach.stream().mapToLong(it -> checksums.sumAt(it.getKey(), it.getValue())).toArray();
     pages.add(
         new Page(page.batch(), reach, Version.EMPTY, Version.EMPTY, page.weight(), Map.of(), sums));
+    if (pages.size() == weightsBefore.length) {
+      weightsBefore = Arrays.copyOf(weightsBefore, 2 * pages.size());
+    }
+    weightsBefore[pages.size()] = weightsBefore[pages.size() - 1] + page.weight();
     long bytes = page.batch().length + REACH_BYTES_PER_AUTHOR * reach.stream().count();
     page.weights().forEach((user, weight) -> usage.addPacked(user, bytes * weight / page.weight()));
     sealed = sealed.union(reach);

@@ -6,6 +6,7 @@ import static org.quillhouse.text.edit.Preconditions.checkState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,7 +72,8 @@ public final class StoryReplica implements KnownSteps {
   private static final long BYTES_PER_GRACE_MILLI = 4 << 10;
   static final int MAX_GRACE_MILLIS = 2_000;
 
-  private static final int RECENT_AUTHORS = 8;
+  private static final int PLACES_AN_AUTHOR = 4;
+  private static final int MOST_PLACES = 2_048;
 
   private final Checksum checksum;
   private final History saved = new History();
@@ -80,10 +82,10 @@ public final class StoryReplica implements KnownSteps {
   private final Map<Author, AuthorProgress> progressByAuthor = new LinkedHashMap<>();
 
   /// A cache of that map, by an author's nonce. It saves a keystroke three reads of cold memory.
-  private final @Nullable AuthorProgress[] recentAuthors = new AuthorProgress[RECENT_AUTHORS];
+  private @Nullable AuthorProgress[] recentAuthors = new AuthorProgress[2 * PLACES_AN_AUTHOR];
 
   private final AuthorSet unsettled = new AuthorSet(AuthorSet.Kind.UNSETTLED);
-  private final Set<Author> quarantined = new LinkedHashSet<>();
+  private Set<Author> quarantined = Collections.emptySet();
   private @Nullable Listener listener;
   private long arrivals;
   private long digest;
@@ -105,7 +107,7 @@ public final class StoryReplica implements KnownSteps {
   }
 
   public @Nullable AuthorProgress find(Author author) {
-    int place = (int) author.nonce() & (RECENT_AUTHORS - 1);
+    int place = (int) author.nonce() & (recentAuthors.length - 1);
     AuthorProgress progress = recentAuthors[place];
     if (progress == null || !progress.author.equals(author)) {
       progress = progressByAuthor.get(author);
@@ -134,6 +136,7 @@ public final class StoryReplica implements KnownSteps {
   }
 
   public void quarantine(Author author) {
+    quarantined = quarantined.isEmpty() ? new LinkedHashSet<>() : quarantined;
     if (!quarantined.add(author)) {
       return;
     }
@@ -241,15 +244,36 @@ public final class StoryReplica implements KnownSteps {
     return result;
   }
 
-  /// Whether `page` is its author's very next steps, and all that it refers to is [#openTo] them.
-  public boolean isReadyFor(SealedPage page) {
-    return Transactions.allApply(page.edits(), openTo(page.author()));
+  public CheckedBatch check(List<Edit> edits) {
+    return CheckedBatch.of(edits, checksum);
   }
 
-  /// Applies a page that this replica [#isReadyFor], and that nobody has said is saved.
-  public void addUnsaved(SealedPage page, long nowMillis) {
-    append(page.parts(), nowMillis, false, page.graceMillis());
-    get(page.author()).markPage(page);
+  /// Whether a whole `batch` is its author's very next steps, and all that it refers to is
+  /// [#openTo] them.
+  public boolean isReadyFor(CheckedBatch batch) {
+    return Transactions.allApply(batch.edits(), openTo(batch.author()));
+  }
+
+  /// The author's checksum, if a whole `batch` followed the steps that are here.
+  public long checksumWith(CheckedBatch batch) {
+    AuthorProgress progress = find(batch.author());
+    return (progress == null ? 0 : progress.appliedSum()) + batch.parts().sum();
+  }
+
+  /// A sender's checksum after each of `edits`, from the one that it has after the last.
+  public SenderChecksums checksumsLeadingTo(long sumAtEnd, List<Edit> edits) {
+    return new SenderChecksums(edits, sumAtEnd, checksum);
+  }
+
+  /// Applies a batch that this replica [#isReadyFor], and that nobody has said is saved.
+  public AuthorProgress addUnsaved(CheckedBatch batch, long nowMillis, boolean fromLaptop) {
+    // A page is not worth sending to a home that may have it, nor does its time say anything.
+    AuthorProgress progress =
+        append(batch.parts(), nowMillis, fromLaptop && !batch.isPage(), batch.graceMillis());
+    if (batch.isPage()) {
+      progress.markPage(batch);
+    }
+    return progress;
   }
 
   /// Applies a page that a home says is saved, as [#addSaved(Edit)] does. It is not even decoded if
@@ -261,9 +285,9 @@ public final class StoryReplica implements KnownSteps {
       return true;
     }
     List<Edit> edits = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
-    SealedPage page = SealedPage.of(batch, edits, checksum);
-    if (page != null && page.from() == saved.count(page.author()) && isReadyFor(page)) {
-      addUnsaved(page, 0);
+    CheckedBatch page = CheckedBatch.of(batch, edits, checksum);
+    if (page.isPage() && page.from() == saved.count(page.author()) && isReadyFor(page)) {
+      addUnsaved(page, 0, false);
       return save(get(page.author()), page.end());
     }
     return edits.stream().allMatch(this::addSaved);
@@ -400,7 +424,7 @@ public final class StoryReplica implements KnownSteps {
 
   private boolean saveExactly(AuthorProgress progress, int count) {
     while (progress.saved() < count) {
-      SealedPage page = progress.nextPage();
+      CheckedBatch page = progress.nextPage();
       if (page != null && page.end() <= count) {
         savePage(progress, page);
         continue;
@@ -420,7 +444,7 @@ public final class StoryReplica implements KnownSteps {
 
   /// All that it needs of other authors was saved before it was applied, so nothing is checked
   /// again.
-  private void savePage(AuthorProgress progress, SealedPage page) {
+  private void savePage(AuthorProgress progress, CheckedBatch page) {
     long weightBefore = saved.weight();
     page.edits().forEach(saved::append);
     progress.saveNextPage();
@@ -587,11 +611,9 @@ public final class StoryReplica implements KnownSteps {
     return progress != null && progress.saved() < edit.end() && edit.end() <= progress.applied();
   }
 
-  /// For each of `edits`, which must end unsaved, its author's checksum up to its end.
-  public List<Long> checksumsAfter(List<Edit> edits) {
-    var checksums = new ArrayList<Long>(edits.size());
-    edits.forEach(edit -> checksums.add(get(edit.author()).sumAt(edit.end())));
-    return checksums;
+  /// The author's checksum up to the end of `edit`, which must be unsaved.
+  public long checksumAfter(Edit edit) {
+    return get(edit.author()).sumAt(edit.end());
   }
 
   /// How far each author is on this node's disk, where that is further than is known to be saved.
@@ -691,11 +713,15 @@ public final class StoryReplica implements KnownSteps {
     if (progress == null) {
       progress = new AuthorProgress(author, usage.account(author.user()), checksum);
       progressByAuthor.put(author, progress);
+      int places = recentAuthors.length;
+      if (PLACES_AN_AUTHOR * progressByAuthor.size() > places && places < MOST_PLACES) {
+        recentAuthors = new AuthorProgress[2 * places];
+      }
     }
     return progress;
   }
 
-  private void append(
+  private AuthorProgress append(
       MeasuredParts parts, long arrivedMillis, boolean fromLaptop, int graceMillis) {
     AuthorProgress progress = progressOf(parts.edits().getFirst().author());
     progress.addUnsaved(parts, arrivals++, arrivedMillis, fromLaptop, graceMillis);
@@ -708,6 +734,7 @@ public final class StoryReplica implements KnownSteps {
     if (listener != null) {
       listener.onApplied(parts);
     }
+    return progress;
   }
 
   private boolean agreesUpTo(Edit edit, int to) {

@@ -1,6 +1,7 @@
 package org.quillhouse.sync.node.saving;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,8 +14,9 @@ import org.quillhouse.sync.node.copying.StorySync;
 import org.quillhouse.sync.node.following.FollowedStory;
 import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.replica.MeasuredParts;
-import org.quillhouse.sync.node.replica.SealedPage;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.node.replica.UserShareLimits;
@@ -51,7 +53,7 @@ final class EditAdmission {
   private final CopyRules copyRules;
   private final UserShareLimits spaceLimits;
   private final StoryReplica replica;
-  private final Set<EditSender> holding = new LinkedHashSet<>();
+  private Set<EditSender> holding = Collections.emptySet();
 
   EditAdmission(
       AdmissionLimits limits,
@@ -82,57 +84,50 @@ final class EditAdmission {
     this.replica = story.replica();
   }
 
-  void offer(EditSender sender, List<Edit> edits, SenderChecksums checksums) {
-    if (hears(sender, edits)) {
-      admitAll(sender, edits, checksums);
-      story.settle();
-    }
-  }
-
-  /// Takes a page in one go if nothing at all stands in its way. Otherwise its transactions are
+  /// Takes a batch in one go if nothing at all stands in its way. Otherwise its transactions are
   /// admitted one by one, so that only those rules ever hold, dispute or refuse an edit.
-  void offer(EditSender sender, SealedPage page, @Nullable Long sendersChecksum) {
-    if (!hears(sender, page.edits())) {
+  ///
+  /// @param sendersChecksum a node's, of the author's steps up to the batch's end. It means nothing
+  ///   for a laptop.
+  void offer(EditSender sender, CheckedBatch batch, long sendersChecksum) {
+    if (!hears(sender, batch.edits())) {
       return;
     }
-    if (isPlain(sender, page, sendersChecksum)) {
-      take(sender, page);
-    } else if (sendersChecksum != null && isRepeat(sender, page, sendersChecksum)) {
-      onRepeatedByNode(sender, page.author());
+    if (batch.isWhole() && isPlain(sender, batch, sendersChecksum)) {
+      take(sender, batch);
+    } else if (sender.isLaptop()) {
+      admitAll(sender, batch.edits(), new SenderChecksums());
+    } else if (batch.isWhole() && isRepeat(sender, batch, sendersChecksum)) {
+      onRepeatedByNode(sender, batch.author());
     } else {
-      admitAll(
-          sender,
-          page.edits(),
-          sendersChecksum == null
-              ? new SenderChecksums()
-              : page.checksumsLeadingTo(sendersChecksum));
+      admitAll(sender, batch.edits(), replica.checksumsLeadingTo(sendersChecksum, batch.edits()));
     }
     story.settle();
   }
 
-  private boolean isPlain(EditSender sender, SealedPage page, @Nullable Long sendersChecksum) {
-    Edit first = page.edits().getFirst();
+  private boolean isPlain(EditSender sender, CheckedBatch batch, long sendersChecksum) {
+    Edit first = batch.edits().getFirst();
     boolean followsSameSteps =
-        sender instanceof LaptopSender laptop
-            ? laptop.tryKeepAuthor(page.author()) && !laptop.verified().followsUnverified(first)
-            : sendersChecksum != null
-                && replica.leadsTo(
-                    new Vote(page.author(), page.end(), sendersChecksum), page.parts());
+        switch (sender) {
+          case LaptopSender laptop ->
+              laptop.tryKeepAuthor(batch.author()) && !laptop.verified().followsUnverified(first);
+          case NodeSender node ->
+              replica.checksumWith(batch) == sendersChecksum
+                  && !node.isAfterFork(batch.edits().getLast());
+        };
     return followsSameSteps
-        && !(sender instanceof NodeSender node && node.isAfterFork(page.edits().getLast()))
-        && !copyRules.refuses(page.author())
+        && !copyRules.refuses(batch.author())
         && !PutField.isStep(first)
         && uploads.continuedBy(sender, first) == null
-        && limits.hasRoomFor(sender, page.parts())
-        && replica.isReadyFor(page);
+        && limits.hasRoomFor(sender, batch.parts())
+        && replica.isReadyFor(batch);
   }
 
-  /// Whether a node's page ends among the unsaved steps here, and has the same content.
-  private boolean isRepeat(EditSender sender, SealedPage page, long sendersChecksum) {
-    Edit last = page.edits().getLast();
-    return replica.awaitsSave(last)
-        && replica.has(new Vote(page.author(), page.end(), sendersChecksum))
-        && uploads.continuedBy(sender, page.edits().getFirst()) == null;
+  /// Whether a node's batch ends among the unsaved steps here, and has the same content.
+  private boolean isRepeat(EditSender sender, CheckedBatch batch, long sendersChecksum) {
+    return replica.awaitsSave(batch.edits().getLast())
+        && replica.has(new Vote(batch.author(), batch.end(), sendersChecksum))
+        && uploads.continuedBy(sender, batch.edits().getFirst()) == null;
   }
 
   /// A guest counts the votes on its own offers, but misses any that were cast before.
@@ -142,14 +137,14 @@ final class EditAdmission {
     }
   }
 
-  private void take(EditSender sender, SealedPage page) {
-    replica.addUnsaved(page, clock.nowMillis());
-    onNewSteps(sender, page.parts().weight());
+  private void take(EditSender sender, CheckedBatch batch) {
+    AuthorProgress progress = replica.addUnsaved(batch, clock.nowMillis(), sender.isLaptop());
+    onNewSteps(sender, batch.parts().weight());
     if (sender instanceof LaptopSender laptop) {
-      introduceIfEditor(laptop, page.author());
-      laptop.verified().onCompared(page.edits().getLast());
-      forwarder.forwardPage(page);
-      pledgeRound.markAwaited(replica.get(page.author()));
+      introduceIfEditor(laptop, batch.author());
+      laptop.verified().onCompared(batch.edits().getLast());
+      forwarder.forward(batch);
+      pledgeRound.markAwaited(progress);
     }
   }
 
@@ -395,6 +390,7 @@ final class EditAdmission {
     } else if (sender instanceof NodeSender node && sendersContent != null) {
       node.heldChecksums().add(sendersContent);
     }
+    holding = holding.isEmpty() ? new LinkedHashSet<>() : holding;
     holding.add(sender);
     // Its author waits for this node's vote, so the votes that would free it must not be deferred.
     passiveHome.wake();

@@ -8,7 +8,7 @@ import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.node.replica.AuthorProgress;
-import org.quillhouse.sync.node.replica.SealedPage;
+import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.text.edit.Edit;
 
@@ -37,7 +37,7 @@ final class EditForwarder {
     this.upstreams = upstreams;
     this.savedNotices = savedNotices;
     this.context = context;
-    this.forwarding = new CoalescingTimer(context.clock(), this::forward);
+    this.forwarding = new CoalescingTimer(context.clock(), this::forwardRound);
   }
 
   /// Forwards `parts` at the end of this turn of the loop, with whatever else has come by then.
@@ -46,13 +46,16 @@ final class EditForwarder {
     forwarding.runSoon();
   }
 
-  /// Forwards a page at once and as it came, unless that would pass earlier edits of its author.
-  void forwardPage(SealedPage page) {
-    if (outbox.stream().anyMatch(edit -> edit.author().equals(page.author()))) {
-      forwardSoon(page.edits());
+  /// Forwards a whole batch at once and as it came, unless that would pass earlier edits of its
+  /// author. Nor does a key pass a probe, which would then find it unsaved and wake each home.
+  void forward(CheckedBatch batch) {
+    if ((!batch.isPage() && upstreams.isAboutToProbe())
+        || (!outbox.isEmpty()
+            && outbox.stream().anyMatch(it -> it.author().equals(batch.author())))) {
+      forwardSoon(batch.edits());
     } else {
-      savedNotices.send();
-      upstreams.offer(page);
+      savedNotices.beforeForwarding(batch.edits());
+      upstreams.offer(batch);
     }
   }
 
@@ -81,7 +84,7 @@ final class EditForwarder {
         .anyMatch(entry -> since.applyAsLong(entry) >= to);
   }
 
-  private void forward() {
+  private void forwardRound() {
     List<Edit> round = EditLists.round(outbox);
     if (round.size() < outbox.size() && upstreams.areCongested()) {
       congestedUntilMillis = context.clock().nowMillis() + DRAIN_MILLIS;

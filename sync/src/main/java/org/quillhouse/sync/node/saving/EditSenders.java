@@ -1,11 +1,12 @@
 package org.quillhouse.sync.node.saving;
 
 import java.util.Collection;
+import java.util.List;
 import org.quillhouse.text.edit.Author;
 
 /// All who have one story open on this node, as far as saving its edits concerns them.
 public interface EditSenders {
-  Collection<? extends NodeSender> nodes();
+  List<? extends NodeSender> nodes();
 
   /// Standbys are left out.
   Collection<? extends LaptopSender> laptops();

@@ -8,12 +8,12 @@ import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.AuthorSet;
 import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Prerequisites;
 
 /// Tells each [PassiveHome] how far each author is saved.
 ///
 /// Nobody waits there, so once a second would do. But a home takes an edit only when all that it
-/// needs of other authors is saved (R6), so a notice also goes ahead of any edit that may need
-/// some.
+/// needs of other authors is saved (R6), so a notice also goes ahead of any edit that needs some.
 final class SavedNotices {
   /// Keeps a notice far below the size of the largest message.
   private static final int MAX_AUTHORS = 1_000;
@@ -36,8 +36,8 @@ final class SavedNotices {
   }
 
   void beforeForwarding(List<Edit> edits) {
-    for (Edit edit : edits) {
-      if (!(edit instanceof Edit.Insert insert && insert.continuesRun() && edit.stamp() == null)) {
+    for (int i = 0; i < edits.size(); i++) {
+      if (Prerequisites.refersToOthers(edits.get(i))) {
         send();
         return;
       }

@@ -1,7 +1,6 @@
 package org.quillhouse.sync.node.saving;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.copying.CopyRules;
 import org.quillhouse.sync.node.copying.StorySync;
@@ -12,9 +11,8 @@ import org.quillhouse.sync.node.memory.HeavyWriters;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.quorum.WriteQuorum;
 import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.replica.HeapBudget;
-import org.quillhouse.sync.node.replica.SealedPage;
-import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.node.replica.UserShareLimits;
 import org.quillhouse.sync.node.storage.GroupCommit;
@@ -112,14 +110,14 @@ public final class StorySaver {
 
   // What laptops and other nodes ask.
 
-  public void offer(EditSender sender, List<Edit> edits, SenderChecksums checksums) {
-    admission.offer(sender, edits, checksums);
+  public void offer(LaptopSender laptop, CheckedBatch batch) {
+    admission.offer(laptop, batch, 0);
   }
 
-  /// @param sendersChecksum another node's, of the author's steps up to the page's end. Null for a
-  ///   laptop.
-  public void offer(EditSender sender, SealedPage page, @Nullable Long sendersChecksum) {
-    admission.offer(sender, page, sendersChecksum);
+  /// @param batch one author's consecutive edits
+  /// @param sendersChecksum of that author's steps up to the batch's end
+  public void offer(NodeSender node, CheckedBatch batch, long sendersChecksum) {
+    admission.offer(node, batch, sendersChecksum);
   }
 
   public UserShareLimits spaceLimits() {
@@ -228,13 +226,16 @@ public final class StorySaver {
 
   /// This node's disk now has these authors this far, and these pledges.
   public void onDurable(List<Vote> reached, List<Vote> pledged) {
-    for (Vote vote : reached) {
+    for (int i = 0; i < reached.size(); i++) {
+      Vote vote = reached.get(i);
       AuthorProgress progress = replica.find(vote.author());
       if (progress != null) {
         progress.markDurable(vote.count());
       }
     }
-    pledged.forEach(vote -> replica.get(vote.author()).markPledgeDurable(vote.count()));
+    for (int i = 0; i < pledged.size(); i++) {
+      replica.get(pledged.get(i).author()).markPledgeDurable(pledged.get(i).count());
+    }
     voter.vote(reached);
     voter.pledge(pledged);
     if (writeQuorum.hasDecided() || sync.awaitsProof()) {

@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.saving;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.KnownSteps;
@@ -15,13 +16,26 @@ import org.quillhouse.text.history.Version;
 /// It starts from the version of the Open, which leaves out what the laptop has yet to get
 /// acknowledged, and rises with each edit that the node has compared with its own replica.
 public final class VerifiedSteps {
-  private Map<Author, Integer> counts = new LinkedHashMap<>();
+  private static final class Count {
+    final Author author;
+    int steps;
+
+    Count(Author author) {
+      this.author = author;
+    }
+  }
+
+  private Map<Author, Count> counts = new LinkedHashMap<>();
+
+  /// Saves a typist's key the look-up.
+  private @Nullable Count latest;
+
   private boolean hasSkipped;
 
   public void onOpened(String user, Version has) {
     has.stream()
         .filter(steps -> steps.getKey().user().equals(user))
-        .forEach(steps -> counts.put(steps.getKey(), steps.getValue()));
+        .forEach(steps -> raiseTo(steps.getKey(), steps.getValue()));
   }
 
   /// Forgets the authors that this node has no steps of, since a laptop could make up any number.
@@ -29,10 +43,12 @@ public final class VerifiedSteps {
     counts.keySet().removeIf(author -> known.count(author) == 0);
     // A map's table never shrinks.
     counts = new LinkedHashMap<>(counts);
+    latest = null;
   }
 
   public void clear() {
     counts = new LinkedHashMap<>();
+    latest = null;
   }
 
   public int size() {
@@ -44,7 +60,8 @@ public final class VerifiedSteps {
   }
 
   public int count(Author author) {
-    return counts.getOrDefault(author, 0);
+    Count known = find(author);
+    return known == null ? 0 : known.steps;
   }
 
   /// The node's replica now has `last`, and all that the subscription offered before it.
@@ -53,12 +70,20 @@ public final class VerifiedSteps {
   }
 
   public void raiseTo(Author author, int count) {
-    counts.merge(author, count, Math::max);
+    Count known = find(author);
+    if (known == null) {
+      known = new Count(author);
+      counts.put(author, known);
+    }
+    known.steps = Math.max(known.steps, count);
   }
 
   /// The node's replica no longer has the later steps, and others may take their place.
   public void lowerTo(Author author, int count) {
-    counts.computeIfPresent(author, (_, compared) -> Math.min(compared, count));
+    Count known = find(author);
+    if (known != null) {
+      known.steps = Math.min(known.steps, count);
+    }
   }
 
   /// Something that the subscription offered was refused or held, and so has not been verified.
@@ -70,5 +95,12 @@ public final class VerifiedSteps {
   /// answers for whatever precedes its offers.
   boolean followsUnverified(Edit edit) {
     return hasSkipped && edit.number() > count(edit.author());
+  }
+
+  private @Nullable Count find(Author author) {
+    if (latest == null || !latest.author.equals(author)) {
+      latest = counts.get(author);
+    }
+    return latest;
   }
 }

@@ -160,9 +160,12 @@ final class Voter {
   private void announce(List<Vote> votes, boolean pledged) {
     checkState(sync.isInSync() && story.isHome(), "only a home that is in sync votes");
     if (!votes.isEmpty()) {
-      senders.nodes().forEach(node -> tell(node, votes, pledged));
+      List<? extends NodeSender> nodes = senders.nodes();
+      for (int i = 0; i < nodes.size(); i++) {
+        tell(nodes.get(i), votes, pledged);
+      }
       writeQuorum.setProvisional(shard.slot(), shard.votesProvisionally());
-      votes.forEach(vote -> writeQuorum.vote(shard.slot(), vote, pledged));
+      writeQuorum.vote(shard.slot(), votes, pledged);
     }
   }
 

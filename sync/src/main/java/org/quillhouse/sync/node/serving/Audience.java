@@ -37,7 +37,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   private final LoadedStory story;
   private final Meters meters;
   private final PageChecks pageChecks;
-  private final Set<NodeSubscriber> nodes = new LinkedHashSet<>();
+  private final List<NodeSubscriber> nodes = new ArrayList<>(2);
   private final Set<LaptopSubscriber> laptops = new LinkedHashSet<>();
   private final Map<String, List<LaptopSubscriber>> laptopsByUser = new HashMap<>();
   private final AuthorSet toAcknowledge = new AuthorSet(AuthorSet.Kind.UNACKNOWLEDGED);
@@ -65,7 +65,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   }
 
   @Override
-  public Collection<NodeSubscriber> nodes() {
+  public List<NodeSubscriber> nodes() {
     return nodes;
   }
 

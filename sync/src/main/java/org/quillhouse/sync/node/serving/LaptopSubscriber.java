@@ -18,9 +18,8 @@ import org.quillhouse.sync.node.pacing.HomeAffinity;
 import org.quillhouse.sync.node.pacing.OfferQueue;
 import org.quillhouse.sync.node.pacing.UnsavedPages;
 import org.quillhouse.sync.node.replica.CatchUp;
+import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.replica.ReceiptIssuer;
-import org.quillhouse.sync.node.replica.SealedPage;
-import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.returns.EditReturn;
 import org.quillhouse.sync.node.saving.LaptopSender;
 import org.quillhouse.sync.node.saving.VerifiedSteps;
@@ -447,7 +446,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
               offer.batch(),
               checked -> {
                 if (!refuseIfTooFast()) {
-                  take(story, checked.edits(), checked.page(), fingerprint);
+                  take(story, checked, fingerprint);
                 }
               });
       return;
@@ -462,10 +461,11 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     if (!tryKeepTable()) {
       return;
     }
+    CheckedBatch batch = CheckedBatch.of(edits, context.checksum());
     if (hasWaitingOffers()) {
-      offers(story).addEdits(edits, _ -> take(story, edits, null, fingerprint));
+      offers(story).addEdits(batch, _ -> take(story, batch, fingerprint));
     } else {
-      take(story, edits, null, fingerprint);
+      take(story, batch, fingerprint);
     }
   }
 
@@ -477,8 +477,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     return exceededLimit != null;
   }
 
-  private void take(
-      ServedStory story, List<Edit> edits, @Nullable SealedPage page, long fingerprint) {
+  private void take(ServedStory story, CheckedBatch batch, long fingerprint) {
+    List<Edit> edits = batch.edits();
     uploadFingerprint = fingerprint;
     if (!session.mayOffer(this, edits)) {
       return;
@@ -487,15 +487,15 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       embargoNotes = new EmbargoNotes(this, story, context);
     }
     if (embargoNotes == null) {
-      save(story, edits, page);
+      save(story, batch);
     } else {
       embargoNotes.before(
-          session.isEditor() ? List.of() : edits,
-          () -> session.guard(() -> save(story, edits, page)));
+          session.isEditor() ? List.of() : edits, () -> session.guard(() -> save(story, batch)));
     }
   }
 
-  private void save(ServedStory story, List<Edit> edits, @Nullable SealedPage page) {
+  private void save(ServedStory story, CheckedBatch batch) {
+    List<Edit> edits = batch.edits();
     if (isStandby()
         && !onlyOffers()
         && !edits.isEmpty()
@@ -503,13 +503,11 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       // It begins at the first unacknowledged step, so it vouches for the rest as an Open does.
       verified.raiseTo(edits.getFirst().author(), edits.getFirst().number());
     }
-    if (page == null) {
-      story.saver().offer(this, edits, new SenderChecksums());
-    } else {
+    if (batch.isPage()) {
       unsavedPages = unsavedPages == null ? new UnsavedPages() : unsavedPages;
-      unsavedPages.add(page, context.clock().nowMillis());
-      story.saver().offer(this, page, null);
+      unsavedPages.add(batch, context.clock().nowMillis());
     }
+    story.saver().offer(this, batch);
   }
 
   @Override

@@ -1,14 +1,17 @@
 package org.quillhouse.sync.node.serving;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.replica.CatchUp;
-import org.quillhouse.sync.node.replica.SealedPage;
+import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.saving.NodeSender;
 import org.quillhouse.sync.protocol.DatedReplica;
@@ -46,7 +49,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   private final Map<Author, Integer> awaitedPledges = new HashMap<>();
 
   /// The first step of each author at which a guest was found to have other content.
-  private final Map<Author, Integer> forkPoints = new HashMap<>();
+  private Map<Author, Integer> forkPoints = Collections.emptyMap();
 
   private @Nullable Shard shard;
   private @Nullable DatedReplica toldDated;
@@ -176,8 +179,6 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   void handle(ServedStory story, Request.OnSubscription request) {
     switch (request) {
       case ReplicationRequest.Forward forward -> onForward(story, forward);
-      case ReplicationRequest.ForwardPage(_, byte[] batch, long checksum) ->
-          offers(story).addPage(batch, checked -> onPage(story, checked.page(), checksum));
       case ReplicationRequest.AskForPledges second -> onAskForPledges(story, second);
       case ReplicationRequest.TellSaved notice -> story.saver().onSavedNotice(this, notice.saved());
       case ReplicationRequest.TellDated dated -> {
@@ -232,6 +233,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
 
   @Override
   public void onForked(Author author, int number) {
+    forkPoints = forkPoints.isEmpty() ? new HashMap<>() : forkPoints;
     forkPoints.merge(author, number, Math::min);
   }
 
@@ -256,36 +258,46 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   /// laptops a hop sooner than a home's stream would let it.
   private List<Vote> takeAwaited(List<Vote> votes, boolean pledged) {
     Map<Author, Integer> ends = pledged ? awaitedPledges : awaitedVotes;
-    if (ends.isEmpty()) {
-      return List.of();
-    }
-    var awaited = votes.stream().filter(vote -> ends.containsKey(vote.author())).toList();
-    for (Vote vote : awaited) {
-      ends.computeIfPresent(vote.author(), (_, end) -> end > vote.count() ? end : null);
+    List<Vote> awaited = List.of();
+    for (int i = 0; i < votes.size() && !ends.isEmpty(); i++) {
+      Vote vote = votes.get(i);
+      Integer end = ends.get(vote.author());
+      if (end != null) {
+        awaited = awaited.isEmpty() ? new ArrayList<>(1) : awaited;
+        awaited.add(vote);
+        if (end <= vote.count()) {
+          ends.remove(vote.author());
+        }
+      }
     }
     return awaited;
   }
 
   private void onForward(ServedStory story, ReplicationRequest.Forward forward) {
-    List<Edit> edits = Batch.decode(forward.batch(), Protocol.MAX_BATCH_WEIGHT);
-    var checksums = new SenderChecksums(edits, forward.checksums());
-    if (!isFromHome()) {
-      edits.forEach(edit -> awaitedVotes.merge(edit.author(), edit.end(), Math::max));
+    if (Batch.isPacked(forward.batch())) {
+      offers(story)
+          .addPage(
+              forward.batch(),
+              page -> {
+                // The other two homes may have saved it while it waited.
+                if (!page.isPage() || page.end() > story.replica().saved().count(page.author())) {
+                  take(story, page, forward.checksum());
+                }
+              });
+    } else {
+      List<Edit> edits = Batch.decode(forward.batch(), Protocol.MAX_BATCH_WEIGHT);
+      take(story, story.replica().check(edits), forward.checksum());
     }
-    story.saver().offer(this, edits, checksums);
   }
 
-  private void onPage(ServedStory story, @Nullable SealedPage page, long checksum) {
-    if (page == null) {
-      throw new MalformedException("a forwarded page is not a sealed one");
+  private void take(ServedStory story, CheckedBatch batch, long checksum) {
+    if (!batch.isWhole() && !EditLists.areConsecutive(batch.edits())) {
+      throw new MalformedException("a forward is not one author's consecutive edits");
     }
-    // The other two homes may have saved it while it waited.
-    if (page.end() > story.replica().saved().count(page.author())) {
-      if (!isFromHome()) {
-        awaitedVotes.merge(page.author(), page.end(), Math::max);
-      }
-      story.saver().offer(this, page, checksum);
+    if (!isFromHome()) {
+      awaitedVotes.merge(batch.author(), batch.end(), Math::max);
     }
+    story.saver().offer(this, batch, checksum);
   }
 
   private void onAskForPledges(ServedStory story, ReplicationRequest.AskForPledges second) {

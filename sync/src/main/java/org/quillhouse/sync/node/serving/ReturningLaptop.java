@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.quillhouse.sync.node.env.NodeContext;
-import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.returns.EditReturn;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.quota.Limit;
@@ -66,7 +65,7 @@ final class ReturningLaptop implements EditReturn.Laptop {
         returned,
         () -> {
           if (subscriber.isOpen()) {
-            story.saver().offer(subscriber, returned, new SenderChecksums());
+            story.saver().offer(subscriber, story.replica().check(returned));
           }
         });
   }

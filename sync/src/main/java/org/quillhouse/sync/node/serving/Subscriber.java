@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.env.SubscriptionTable;
 import org.quillhouse.sync.node.pacing.DelayWindow;
 import org.quillhouse.sync.node.pacing.FanOut;
 import org.quillhouse.sync.node.pacing.OfferQueue;
@@ -26,7 +27,7 @@ import org.quillhouse.text.history.Version;
 /// The serving end of a subscription: a laptop or another node following one story on this node.
 /// This class has the life cycle and the catch-up, which are the same for both. Requests, and so
 /// the edits that the subscriber offers, wait only for the story to load, and for its access list.
-public abstract sealed class Subscriber implements FanOut.Reader
+public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTable.Numbered
     permits LaptopSubscriber, NodeSubscriber {
 
   private static final int RETRY_MILLIS = 20;
@@ -119,6 +120,7 @@ public abstract sealed class Subscriber implements FanOut.Reader
   /// Undoes [#onLoaded].
   abstract void leave(ServedStory story);
 
+  @Override
   public int id() {
     return id;
   }
@@ -159,7 +161,7 @@ public abstract sealed class Subscriber implements FanOut.Reader
     if (!isOpen()) {
       return;
     }
-    if (story == null || !early.isEmpty() || !takesRequests()) {
+    if (story == null || earlyBytes > 0 || !takesRequests()) {
       keepUntilLoaded(request, bytes);
     } else {
       handle(story, request);
@@ -196,6 +198,7 @@ public abstract sealed class Subscriber implements FanOut.Reader
     session.holdBudget().giveBack(earlyBytes);
     versionAtOpening = Version.EMPTY;
     early.clear();
+    earlyBytes = 0;
     held.clear();
     dropWaitingOffers();
     catchUp = null;
@@ -302,7 +305,7 @@ public abstract sealed class Subscriber implements FanOut.Reader
   }
 
   void handleEarlyRequests() {
-    if (early.isEmpty() || !takesRequests()) {
+    if (earlyBytes == 0 || !takesRequests()) {
       return;
     }
     session.holdBudget().giveBack(earlyBytes);

@@ -293,7 +293,9 @@ public final class DiskLayout {
   }
 
   public static Disk.Put changeTime(byte[] key, ChangeTime time) {
-    return put(key, out -> ValueCodecs.writeTime(out, time));
+    var out = new ByteWriter(2 * Long.BYTES);
+    ValueCodecs.writeTime(out, time);
+    return new Disk.Put(key, out.toBytes());
   }
 
   /// What an entry under a [#storyPrefix] holds, if that is a [#changeTime].

@@ -92,11 +92,11 @@ final class CrowdedStory implements StoryReplica.Listener {
   }
 
   private void save(List<Edit> edits) {
-    SealedPage page = SealedPage.of(Batch.pack(edits), edits, CHECKSUM);
-    if (page == null) {
+    CheckedBatch page = CheckedBatch.of(Batch.pack(edits), edits, CHECKSUM);
+    if (!page.isPage()) {
       assertThat(edits).allMatch(home::addSaved);
     } else {
-      home.addUnsaved(page, 0);
+      home.addUnsaved(page, 0, false);
       assertThat(home.save(home.get(page.author()), page.end())).isTrue();
     }
   }

@@ -42,7 +42,9 @@ public final class MessageFormatter {
     if (request instanceof ReplicationRequest.Forward forward) {
       return "Forward[subscription=" + forward.subscriptionId() + "] " + of(forward.batch());
     }
-    return request instanceof Request.Ping || request instanceof ClusterRequest.Compare
+    return request instanceof Request.Ping
+            || request instanceof ClusterRequest.AskForNews
+            || request instanceof ClusterRequest.Compare
         ? ""
         : request.toString();
   }
@@ -63,6 +65,7 @@ public final class MessageFormatter {
         reply instanceof Reply.Pong
             || reply instanceof ClusterReply.Heartbeat
             || reply instanceof ClusterReply.Clocks
+            || reply instanceof ClusterReply.News
             || reply instanceof ClusterReply.Summaries;
     return routine ? "" : reply.toString();
   }
