@@ -72,12 +72,14 @@ class SlowProcessorsTest {
     assertThat(returnWhileTyping(10)).isLessThan(2_000);
   }
 
-  /// Each edit stands for forty, here and in the next test.
+  /// Each edit stands for forty, here and in the next test. Every node keeps a reader, since the
+  /// homes would put off their stream to a guest that its laptops have left, and its work with it.
   @Test
   void twentyBacklogsOfFortyThousandEditsTakeLittleLongerThanTheirFourSecondsOfWork() {
     var millis = new ArrayList<Integer>();
     for (int seed = 1; seed <= 9; seed++) {
       startCluster(seed);
+      cluster.servers.forEach(it -> cluster.laptop("at-" + it.member.name(), it, true).open("hot"));
       writeOffline(20, 1_000, 200);
       millis.add(returnWhileTyping(0));
     }
