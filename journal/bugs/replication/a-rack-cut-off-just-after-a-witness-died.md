@@ -2,7 +2,7 @@
 
 This is still open, and is a stated limit of promise 14. Nothing is lost, and the shard goes on when the rack or the witness is back.
 
-**Found by** the simulator's check that two racks answer without the third. Seeds 91001672, 94002692 and 95020318 still fail it. Seeds 91000531, 91000859 and 91002183 once did, and now pass.
+**Found by** the simulator's check that two racks answer without the third. Seeds 61001009, 91001672, 94002692 and 95020318 failed it in release 0.3.0, and 91000531, 91000859 and 91002183 before that.
 
 **How it shows.** Two sound homes answer a read with "not now", five seconds after the cut.
 
@@ -38,7 +38,16 @@ One snapshot of one disk would then give old text, against promises 2 and 12. We
 
 `WitnessesTest.anEditThatTheySavedWouldBeMissing…` stages the first run. The edit is not saved, and the five answer without it.
 
-**So the simulator's check asks too much of six nodes**, and a long enough search will always fail it. We have not loosened it.
+**So the simulator's check asked too much of six nodes**, and a long enough search would always fail it. It now [waits for the witness to be replaced](../../decisions/simulator-allowances.md) before it cuts.
+
+## Two seeds, traced in release 0.3.0
+
+| Seed | Nodes | What happened |
+| --- | --: | --- |
+| 61001009 | 9 | The witnesses of `n7b` were `n0a` and `n2c`. `n2c` died at 2.10 s, and rack A was cut off at 2.53 s. At 3.0 s `n7b` asked `n5c` too, but no new list counts until the old one has witnessed it. |
+| 91001672 | 4, and 4 more that replace others | `n4b` died at 5.16 s, and `n0a` and `n3a` at 6.22 and 6.26 s. From then on the notes of `n5c` reached only `n6b`, a fellow home. So its placement of 7.7 s, whose replaced home was dead too, was never witnessed. That takes no cut, only three deaths in about a second. |
+
+`DeadWitnessTest` stages both. It shows that two racks answer once the witness has been replaced or given up, and that the shard goes on by itself when the rack, or one witness, is back.
 
 ## With three or more nodes a rack
 
@@ -50,3 +59,10 @@ The proof fails there, since rack C has another node, C3, that can note the writ
 | A write needs one of B, C2 and C3, and one of C, B2 and B3. With B as its source A is cleared by C2 and C3, and with C by B2 and B3. | Two witnesses still do. But clearing would depend on the source, and [our first such design was unsafe](../../decisions/pairs-of-witnesses.md#the-options) once a shard moved. A lost rack would take both of a pair, so the list could not change until it is back. |
 
 The second looks best, and would replace most of R18 and its record on disk. A mistake there gives old text, where today's fault is a wait that ends by itself. So we left it.
+
+A second look, with the same result, added two more.
+
+| Rule | What it costs |
+| --- | --- |
+| Six witnesses, three in each other rack. Any two note a write, and any five clear. | It is better than today on both sides, but needs four nodes a rack, so it does nothing for nine. One seed in 300 has that many. |
+| Replace a witness as soon as its connection is reset, and not after 1 s | It would have saved seed 61001009, but no power loss. When all nodes are killed within moments of each other, lists would change just before they are needed. |

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /// What is wrong, in a sentence.
 ///
 /// Caught by: simulator with wiped_disk
+/// Caught by: simulator aimed at lone_witness
 /// Caught by: org.quillhouse.text.ChecksumTest
 /// ```
 ///

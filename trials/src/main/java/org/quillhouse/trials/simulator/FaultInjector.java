@@ -69,7 +69,9 @@ final class FaultInjector {
         random.nextInt(mostMicros),
         () -> {
           if (!over) {
-            cause(random.pick(world.shape.faults()));
+            if (repairs.isEmpty() || !world.shape.isAimed()) {
+              cause(random.pick(world.shape.faults()));
+            }
             start();
           }
         });
@@ -426,7 +428,7 @@ final class FaultInjector {
       // With one content only, so that something is saved whoever else is typing.
       hostileClient.equivocate(story, List.of(forgetful));
       after(
-          random.scaled(100, 800),
+          random.nextInt(200, 1_000),
           () -> {
             mend.run();
             restoreSnapshotUnseen(forgetful, backup, informed, story);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.laptop.OpenStory;
@@ -42,6 +43,9 @@ import org.quillhouse.trials.simulator.world.Violation;
 final class FinalChecks {
   private static final long CONVERGE_MICROS = 5 * EventQueue.SECOND;
   private static final long MOVE_MICROS = 60 * EventQueue.SECOND;
+
+  /// A witness that nobody can replace is given up after 5 s, and a node looks twice a second.
+  private static final long NEW_WITNESS_MICROS = 6 * EventQueue.SECOND;
 
   /// Trusting one folder may be what shows that the next command is needed.
   private static final int MOST_CALLS = 5;
@@ -98,6 +102,11 @@ final class FinalChecks {
     List<SimHost> inside = Objects.requireNonNull(hosts.get(true));
     List<SimHost> outside = Objects.requireNonNull(hosts.get(false));
     var cuts = List.of(new SimNetwork.Cut(inside, outside), new SimNetwork.Cut(outside, inside));
+    if (cluster.servers().stream().anyMatch(it -> wouldLoseBothWitnesses(it, rack))) {
+      // Open bug: `DeadWitnessTest`. The cut comes once a dead witness must have been replaced.
+      world.coverage.count("open bug: a rack is cut off just after a witness died");
+      time.runFor(NEW_WITNESS_MICROS);
+    }
     time.note(() -> "RACK " + rack + " STAYS CUT OFF");
     cuts.forEach(world.network::cut);
     time.runFor(CONVERGE_MICROS);
@@ -108,12 +117,29 @@ final class FinalChecks {
               .map(cluster::server)
               .filter(home -> outside.contains(home.host) && isSound(home, placement))
               .toList();
-      if (sound.size() == 2) {
+      if (sound.size() == 2 && sound.stream().noneMatch(this::hasOnlyDeadWitnesses)) {
         world.coverage.count("checked: two racks answer without the third");
         ask(random.pick(sound), story);
       }
     }
     cuts.forEach(world.network::mend);
+  }
+
+  private boolean wouldLoseBothWitnesses(SimServer server, String rack) {
+    return !server.member.rack().equals(rack)
+        && world.oracle.stories().stream()
+            .anyMatch(story -> cluster.placementOf(story).hasHome(server.name()))
+        && hasPairOf(server, it -> it.isGone() || it.member.rack().equals(rack));
+  }
+
+  /// Such a node needs all three homes, or the [Operator].
+  private boolean hasOnlyDeadWitnesses(SimServer server) {
+    return hasPairOf(server, SimServer::isGone);
+  }
+
+  private boolean hasPairOf(SimServer server, Predicate<SimServer> both) {
+    return server.witnessPairs().stream()
+        .anyMatch(pair -> pair.stream().map(cluster::server).allMatch(both));
   }
 
   private static boolean isSound(SimServer home, Placement placement) {

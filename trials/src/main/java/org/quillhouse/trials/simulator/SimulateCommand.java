@@ -45,6 +45,15 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Runs scenes of one story that are dense with forgers, clones and moves.")
   private boolean disputes;
 
+  /// Gets to the end of a staged fault far more often than ordinary seeds do. It is off because it
+  /// mixes no faults. Turn it on after changing the rules that this fault tries. The gains are in
+  /// journal/decisions/aimed-runs.md.
+  @Option(
+      names = "--aim",
+      paramLabel = "FAULT",
+      description = "Runs small scenes that have this fault, such as lone_witness, and no other.")
+  private @Nullable String aim;
+
   /// Finds failures that take 100,000 seeds to show (journal/decisions/simulator.md). It is off
   /// because a run that finds none never ends. Turn it on on a spare machine.
   @Option(names = "--endless", description = "Goes on until a seed fails.")
@@ -71,6 +80,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private Simulation.Outcome run(long one, @Nullable Consumer<String> notes) {
+    if (aim != null) {
+      return Simulation.runAimed(faultNamed(aim), one, notes);
+    }
     return disputes ? Simulation.runDisputes(one, notes) : Simulation.run(one, notes);
   }
 
@@ -110,13 +122,17 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private LongPredicate wanted() {
-    if (with == null || disputes) {
+    if (with == null || disputes || aim != null) {
       return _ -> true;
     } else if (with.equals("long_paste")) {
       return each -> Simulation.shapeOf(each).hasLongPaste();
     }
-    FaultKind fault = FaultKind.valueOf(with.toUpperCase(Locale.ROOT));
+    FaultKind fault = faultNamed(with);
     return each -> Simulation.shapeOf(each).allows(fault);
+  }
+
+  private static FaultKind faultNamed(String name) {
+    return FaultKind.valueOf(name.toUpperCase(Locale.ROOT));
   }
 
   private void onOutcome(Simulation.Outcome outcome) {

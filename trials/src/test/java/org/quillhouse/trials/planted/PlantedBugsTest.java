@@ -34,7 +34,7 @@ final class PlantedBugsTest {
   /// The seeds that `SimulationTest` runs. A search ends at its first failure.
   private static final int SEEDS = 5_000;
 
-  private static final Pattern SIMULATOR = Pattern.compile("simulator(?: with (\\w+))?");
+  private static final Pattern SIMULATOR = Pattern.compile("simulator(?: (with|aimed at) (\\w+))?");
   private static final Pattern SEED_FAILS = Pattern.compile("The first to fail: Seed (\\d+) .*");
 
   /// Each runs the simulator on two threads.
@@ -77,7 +77,7 @@ final class PlantedBugsTest {
       assertThat(failures)
           .as("%s is caught by %s, which says:%n%s", name, catcher, output)
           .isNotEmpty();
-      checkSeedPassesWithoutTheBug(failures.getFirst());
+      checkSeedPassesWithoutTheBug(failures.getFirst(), catcher);
       verdicts.add(
           "%-26s %3.0f s  %.160s"
               .formatted(name, (System.nanoTime() - startNanos) / 1e9, failures.getFirst()));
@@ -86,13 +86,13 @@ final class PlantedBugsTest {
   }
 
   /// A test class needs no such check, since the suite runs it anyway.
-  private void checkSeedPassesWithoutTheBug(String failure)
+  private void checkSeedPassesWithoutTheBug(String failure, String catcher)
       throws IOException, InterruptedException {
     Matcher seed = SEED_FAILS.matcher(failure);
     if (seed.matches()) {
-      assertThat(run(scratch, List.of(Trials.class.getName(), "simulate", "--seed", seed.group(1))))
-          .contains("fingerprint")
-          .doesNotContain("fails at");
+      var replay = new ArrayList<>(programFor(catcher));
+      replay.add("--seed=" + seed.group(1));
+      assertThat(run(scratch, replay)).contains("fingerprint").doesNotContain("fails at");
     }
   }
 
@@ -105,7 +105,7 @@ final class PlantedBugsTest {
         new ArrayList<>(
             List.of(Trials.class.getName(), "simulate", "--threads=2", "--seeds=" + SEEDS));
     if (simulator.group(1) != null) {
-      program.add("--with=" + simulator.group(1));
+      program.add((simulator.group(1).equals("with") ? "--with=" : "--aim=") + simulator.group(2));
     }
     return program;
   }

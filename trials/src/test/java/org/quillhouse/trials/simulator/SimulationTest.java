@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.quillhouse.trials.Trials;
 import org.quillhouse.trials.simulator.world.FaultKind;
 
@@ -129,6 +131,18 @@ class SimulationTest {
     assertThat(seedRunner.failures()).map(Simulation.Outcome::report).isEmpty();
     assertThat(seedRunner.seedsWith())
         .containsKeys("disputes: a move", "meter: disputes_total", "sent: forked");
+  }
+
+  /// The planted bugs that ordinary seeds seldom catch are caught in these runs.
+  @ParameterizedTest
+  @EnumSource(
+      names = {"LONE_WITNESS", "LOSS_DURING_MOVE", "SPLIT_VOTE", "SIGN_OFF", "LAPTOP_OFFLINE"})
+  void everyPromiseIsKeptInRunsThatAreAimedAtOneFault(FaultKind fault) throws InterruptedException {
+    var seedRunner = new SeedRunner(seed -> Simulation.runAimed(fault, seed, null), 1, _ -> {});
+
+    seedRunner.run(0, SEEDS / 50, CORES);
+
+    assertThat(seedRunner.failures()).map(Simulation.Outcome::report).isEmpty();
   }
 
   @Test

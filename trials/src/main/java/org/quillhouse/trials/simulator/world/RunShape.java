@@ -31,6 +31,7 @@ public record RunShape(
   /// A story that no laptop opens, and that only `LOSS_DURING_MOVE` writes to.
   public static final String UNOPENED_STORY = "unopened";
 
+  private static final int AIMED_MILLIS = 8_000;
   private static final int LONG_PASTE_ABOVE = 200_000;
 
   private static final List<List<FaultKind>> THEMES =
@@ -118,6 +119,36 @@ public record RunShape(
         random.scaled(50, hasLongPaste ? 1_000 : 5_000),
         random.scaled(200, 30_000),
         random.scaled(100, 15_000));
+  }
+
+  /// A small run in which `fault` comes again and again, each time when the last has ended, and
+  /// nothing else does. In an ordinary run a staged fault is rare, and other faults mostly spoil
+  /// its later steps.
+  public static RunShape aimedAt(FaultKind fault, SeededRandom random) {
+    var shards = new Shards(Shards.MIN_COUNT);
+    // Witnesses and newcomers need two nodes in each rack.
+    boolean needsSpares = fault == FaultKind.LONE_WITNESS || fault == FaultKind.LOSS_DURING_MOVE;
+    // Laptops that are offline are there to type into each other's gaps.
+    boolean isCrowded = fault == FaultKind.LAPTOP_OFFLINE;
+    return new RunShape(
+        needsSpares ? 6 : random.pick(List.of(3, 4)),
+        shards,
+        isCrowded ? 6 : 2,
+        stories(random, shards, 1),
+        isCrowded ? AIMED_MILLIS / 8 : AIMED_MILLIS,
+        isCrowded ? 10 : random.scaled(300, 3_000),
+        5,
+        List.of(fault),
+        random.scaled(300, 600),
+        random.scaled(300, 3_000),
+        random.scaled(50, 2_000),
+        random.scaled(200, 30_000),
+        random.scaled(100, 5_000));
+  }
+
+  /// Whether it is [#aimedAt] one fault. Any other run draws at least two.
+  public boolean isAimed() {
+    return faults.size() == 1;
   }
 
   public boolean allows(FaultKind fault) {
