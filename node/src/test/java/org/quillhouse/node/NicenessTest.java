@@ -3,27 +3,53 @@ package org.quillhouse.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
+@EnabledOnOs(OS.LINUX)
 final class NicenessTest {
-  /// A compiler that stayed at the lowest priority would leave a busy node slow for good.
   @Test
-  void theCompilerIsHeldBackOnlyWhereItCanBeResumed() throws Exception {
+  void searchAndTheOptimisingCompilerGiveWayOnceAndTheKeystrokesThreadsDoNot() throws Exception {
     try (var compiler = thread("C2 CompilerThread9");
-        var starter = thread("starter")) {
-      int usual = niceOf(compiler);
+        var lists = thread("search-list");
+        var core = thread("core-1-1");
+        var disk = thread("disk-write-1")) {
+      int usual = niceOf(core);
+      for (ExecutorService thread : new ExecutorService[] {compiler, lists, disk}) {
+        assertThat(niceOf(thread)).isEqualTo(usual);
+      }
 
-      Runnable resume = starter.submit(Niceness::holdBackOptimisingCompiler).get();
-      int heldBack = niceOf(compiler);
-      resume.run();
+      Niceness.lowerBackgroundThreads();
+      Niceness.lowerBackgroundThreads();
 
-      boolean mayRaisePriorities = niceOf(starter) == usual;
-      assertThat(heldBack).isEqualTo(mayRaisePriorities ? 19 : usual);
-      assertThat(niceOf(compiler)).isEqualTo(usual);
+      assertThat(niceOf(compiler)).isEqualTo(lowered(usual));
+      assertThat(niceOf(lists)).isEqualTo(lowered(usual));
+      assertThat(niceOf(core)).isEqualTo(usual);
+      assertThat(niceOf(disk)).isEqualTo(usual);
     }
+  }
+
+  @Test
+  void whatIsStartedInTheBackgroundHasALowPriorityWithNoOption() throws Exception {
+    var started = new CompletableFuture<ExecutorService>();
+
+    Niceness.startInBackground(() -> {
+      ExecutorService zooKeeper = thread("zookeeper");
+      zooKeeper.execute(() -> started.complete(zooKeeper));
+    });
+
+    try (var zooKeeper = started.get()) {
+      assertThat(niceOf(zooKeeper)).isEqualTo(lowered(Niceness.niceOf(Path.of("/proc/self"))));
+    }
+  }
+
+  private static int lowered(int usual) {
+    return Math.min(19, usual + Niceness.LOWER_BY);
   }
 
   private static ExecutorService thread(String name) {

@@ -15,6 +15,10 @@ import java.util.function.LongSupplier;
 /// time that they waited (at most 100 ms), until as many messages have been handled as there were
 /// connections waiting. A starved node catches up, and a flooder gains nothing.
 ///
+/// A message causes several times its own work in later turns, here and on other nodes. So a turn
+/// takes at most [#MOST_MESSAGES], however much time it has. An overload's queue then stays here,
+/// where it is fair and is measured, and holds, kills and votes pass it in short turns.
+///
 /// While a node starts, every turn is that long, and each laptop has two messages for each of its
 /// stories. So it may then handle [#STARTING_MESSAGES] for each connection in that time.
 ///
@@ -33,6 +37,8 @@ public final class FairQueue {
 
   /// Well below the timeout after which other nodes treat this one as unreachable.
   private static final long LONGEST_SLICE_NANOS = 100_000_000;
+
+  static final int MOST_MESSAGES = 128;
 
   private static final int STARTING_MESSAGES = 32;
 
@@ -100,7 +106,8 @@ public final class FairQueue {
     }
     long owedNanos = leftWaiting ? Math.min(start - leftAtNanos, LONGEST_SLICE_NANOS) : 0;
     int messagesEach = isStarting ? STARTING_MESSAGES : 1;
-    for (int unserved = messagesEach * laptops; !queue.isEmpty(); unserved--) {
+    int allowed = isStarting ? Integer.MAX_VALUE : MOST_MESSAGES;
+    for (int unserved = messagesEach * laptops; !queue.isEmpty() && allowed-- > 0; unserved--) {
       leftAtNanos = nanos.getAsLong();
       if (leftAtNanos - start >= Math.max(SLICE_NANOS, unserved > 0 ? owedNanos : 0)) {
         break;

@@ -78,6 +78,7 @@ public final class SearchService implements Feature {
             story -> savedText(core, reads, story),
             // Loading it is how the node finds damage, and has the story copied again (R4).
             story -> core.execute(() -> reads.readText(story, _ -> {})));
+    indexer.giveWayWhile(() -> core.turnNanos() > 0);
     localSearch =
         new LocalSearch(
             core,

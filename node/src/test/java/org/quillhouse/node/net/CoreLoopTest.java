@@ -82,7 +82,7 @@ final class CoreLoopTest {
 
   @Test
   void whatATaskSendsToALaptopBetweenTurnsNeedsNoOtherEvent() throws Exception {
-    core.setBatchDelay(40);
+    core.setTurnNanos(5_000_000);
     for (int key = 0; key < 20; key++) {
       var written = new CompletableFuture<Boolean>();
       var ana = new NotingConnection(/* isToNode= */ false, () -> written.complete(true));

@@ -54,6 +54,34 @@ final class FairQueueTest {
     assertThat(slowTurnsToServeALaptop(false)).isEqualTo(32);
   }
 
+  @Test
+  void anOverloadIsTakenInShortTurnsHoweverLongItHasWaited() {
+    var queue = new FairQueue(() -> nowNanos);
+    var handled = new ArrayList<Object>();
+    for (int i = 0; i < 10_000; i++) {
+      queue.join(
+          new FairQueue.Sender() {
+            @Override
+            public Object fairnessKey() {
+              return this;
+            }
+
+            @Override
+            public boolean handleNext() {
+              nowNanos += 10_000;
+              return !handled.add(this);
+            }
+          });
+    }
+
+    queue.serve();
+    nowNanos += 100_000_000;
+    handled.clear();
+    queue.serve();
+
+    assertThat(handled).hasSize(FairQueue.MOST_MESSAGES);
+  }
+
   private int slowTurnsToServeALaptop(boolean isStarting) {
     var queue = new FairQueue(() -> nowNanos);
     queue.setStarting(isStarting);

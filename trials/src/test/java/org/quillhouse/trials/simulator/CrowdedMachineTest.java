@@ -46,6 +46,50 @@ class CrowdedMachineTest {
     assertThat(laptops).allSatisfy(laptop -> assertThat(laptop.delays).isNotEmpty());
   }
 
+  @Test
+  void theTypistsOfAnOverwhelmedStoryAreSlowedAndAColleagueInAnotherIsNot() {
+    List<Laptop> crowd =
+        IntStream.range(0, 150)
+            .mapToObj(i -> cluster.laptop("u" + i, cluster.servers.getFirst(), true))
+            .toList();
+    List<OpenStory> results = crowd.stream().map(laptop -> laptop.open("results")).toList();
+    Laptop ana = cluster.laptop("ana", cluster.servers.getFirst(), true);
+    OpenStory weather = ana.open("weather");
+    cluster.pass(1_000);
+
+    for (int turn = 0; turn < 150; turn++) {
+      for (int i = turn % 10; i < results.size(); i += 10) {
+        results.get(i).insert(0, "x");
+      }
+      weather.insert(0, "x");
+      cluster.pass(10);
+      node.onQueueingDelay(300);
+    }
+
+    assertThat(crowd).allSatisfy(laptop -> assertThat(laptop.delays).isNotEmpty());
+    assertThat(ana.delays).isEmpty();
+  }
+
+  @Test
+  void aLoadedNodeCommitsNoMoreOftenThanItsBeatAllows() {
+    cluster.diskMillis = 0;
+    List<OpenStory> stories =
+        IntStream.range(0, 40)
+            .mapToObj(i -> cluster.laptop("u" + i, cluster.servers.getFirst(), true).open("s" + i))
+            .toList();
+    long writesBefore = 0;
+    for (int millis = 0; millis < 3_000; millis++) {
+      writesBefore = millis == 2_500 ? node.meter(Meter.DISK_WRITES_TOTAL) : writesBefore;
+      for (int i = millis % 3; i < stories.size(); i += 3) {
+        stories.get(i).insert(0, "x");
+      }
+      cluster.pass(1);
+    }
+
+    assertThat(node.meter(Meter.BATCH_DELAY_MILLIS)).isGreaterThanOrEqualTo(8);
+    assertThat(node.meter(Meter.DISK_WRITES_TOTAL) - writesBefore).isBetween(1L, 251L);
+  }
+
   /// Each typist makes five keys a second.
   private List<Laptop> typeForFiveSeconds(int typists, int waitMillis) {
     List<Laptop> laptops =
@@ -62,7 +106,6 @@ class CrowdedMachineTest {
         cluster.pass(10);
         node.onQueueingDelay(waitMillis);
       }
-      node.onCpuDemand(100, 100);
     }
     return laptops;
   }

@@ -95,9 +95,9 @@ final class ShardComparer {
 
   /// Goes on with the shards that are in doubt, and says whether any may be left. The index must
   /// have been refreshed since anybody else changed it.
-  boolean takeTurn(long deadlineMillis) throws IOException, InterruptedException {
+  boolean takeTurn(long deadlineMillis, int mostThreads) throws IOException, InterruptedException {
     boolean hasComparedAll = compareMore(deadlineMillis);
-    int threads = isRebuilding() ? Math.min(queue.size() / STORIES_A_THREAD, THREADS) : 1;
+    int threads = Math.min(queue.size() / STORIES_A_THREAD, mostThreads);
     var factory = Thread.ofPlatform().name("search-rebuild").daemon().factory();
     try (var helpers = Executors.newThreadPerTaskExecutor(factory)) {
       for (int helper = 1; helper < threads; helper++) {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -327,6 +328,48 @@ final class IndexerTest {
         }
         assertThat(IntStream.range(0, Shards.DEFAULT.count()).map(changes::doubtsAbout))
             .containsOnly(0);
+      } finally {
+        stop(thread);
+      }
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aRebuildOnALoadedNodeEndsWithoutHelperThreads(@TempDir Path dir) throws Exception {
+    int stories = 1_200;
+    NodeConfig config = TestConfigs.found(dir, false).getFirst();
+    try (DataFolder folder = DataFolder.claim(config);
+        var disk = new RocksDisk(folder, Runnable::run, _ -> {}, _ -> {})) {
+      var written = new Semaphore(0);
+      for (int i = 0; i < stories; i++) {
+        write(config, disk, "story-" + i, 0, "Budget. ", written::release);
+      }
+      written.acquire(stories);
+      Set<String> threads = ConcurrentHashMap.newKeySet();
+      var millis = new AtomicLong();
+      Runnable standStill =
+          () -> {
+            threads.add(Thread.currentThread().getName());
+            millis.set(0);
+          };
+      var clock = new SteppingClock(standStill, millis);
+      var changes = new PendingChanges(Shards.DEFAULT, clock);
+      Path files = dir.resolve("index");
+      var heap = new HeapBudget(1 << 30);
+      var indexer =
+          new Indexer(files, Shards.DEFAULT, 0, disk, changes, heap, clock, NO_TEXTS, _ -> {});
+      indexer.giveWayWhile(() -> true);
+
+      Thread thread = indexer.start(0);
+      try (var directory = FSDirectory.open(files)) {
+        while (!DirectoryReader.indexExists(directory)) {
+          Thread.sleep(20);
+        }
+        try (var committed = DirectoryReader.open(directory)) {
+          assertThat(committed.numDocs()).isEqualTo(stories);
+        }
+        assertThat(threads).contains("search-index").doesNotContain("search-rebuild");
       } finally {
         stop(thread);
       }

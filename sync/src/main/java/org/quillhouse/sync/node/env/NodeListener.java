@@ -5,6 +5,9 @@ public interface NodeListener {
   /// An edit from one of this node's laptops took this long from its arrival to being saved.
   void onSaved(long waitedMillis);
 
+  /// The node's beat now leaves at least this long between the starts of two turns of its loop.
+  default void onBeat(long turnNanos) {}
+
   /// The node has stopped for good, because its disk failed or stayed stuck (R4). The process
   /// should leave the cluster, so that it is replaced.
   void onFailure(String reason);

@@ -13,6 +13,7 @@ import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.cluster.Cluster;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.pacing.Slices;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapReservation;
 
@@ -47,6 +48,7 @@ public final class GuestStoryQuota {
   private final long capacity;
   private final Map<Holder, Holding> holdings = new LinkedHashMap<>();
   private final Map<Account, Long> heldBytes = new HashMap<>();
+  private boolean hasSomebodyTooMuch;
 
   /// @param capacity this node's `story_bytes`
   public GuestStoryQuota(
@@ -80,41 +82,53 @@ public final class GuestStoryQuota {
     }
   }
 
-  /// Takes the sizes anew, since a story's is known only once it has loaded. Returns the latest
-  /// subscriptions of those who now have too much. O(open stories).
-  public List<StorySubscription> sweep() {
-    holdings.forEach(this::measure);
-    var excess = new ArrayList<StorySubscription>();
-    if (heldBytes.entrySet().stream()
-        .anyMatch(it -> it.getValue() > allowedBytes(it.getKey().home()))) {
-      for (Holder holder : List.copyOf(holdings.keySet()).reversed()) {
-        Holding holding = Objects.requireNonNull(holdings.get(holder));
-        if (!fits(holder.user(), holding.homes, 0)) {
-          set(holder, holding, List.of(), 0);
-          excess.addAll(holding.subscriptions);
-        }
-      }
-    }
-    return excess;
+  /// Takes the sizes anew within `millis`, since a story's is known only once it has loaded. Those
+  /// who then have too much lose their latest subscriptions.
+  public void sweep(int millis) {
+    Slices.walk(
+        context.clock(),
+        List.copyOf(holdings.keySet()),
+        millis,
+        holder -> {
+          Holding holding = holdings.get(holder);
+          if (holding != null) {
+            measure(holder, holding);
+            hasSomebodyTooMuch |= !fits(holder.user(), holding.homes, 0);
+          }
+        },
+        this::declineExcess);
   }
 
-  /// Those of the idle stories that there is no room to keep.
-  ///
-  /// @param latestFirst the stories that nobody has open, those most worth keeping first
-  public Set<String> thatMayNotLinger(List<String> latestFirst) {
-    var lingeringBytes = new HashMap<String, Long>();
-    var excess = new LinkedHashSet<String>();
-    long allowed = ownPartBytes() / 2;
-    for (String story : latestFirst) {
-      if (!Names.isInternal(story)) {
-        for (String home : homesOf(story)) {
-          if (lingeringBytes.merge(home, bytesOf(story), Long::sum) > allowed) {
-            excess.add(story);
-          }
-        }
+  private void declineExcess() {
+    if (!hasSomebodyTooMuch) {
+      return;
+    }
+    hasSomebodyTooMuch = false;
+    var excess = new ArrayList<StorySubscription>();
+    for (Holder holder : List.copyOf(holdings.keySet()).reversed()) {
+      Holding holding = Objects.requireNonNull(holdings.get(holder));
+      if (!fits(holder.user(), holding.homes, 0)) {
+        set(holder, holding, List.of(), 0);
+        excess.addAll(holding.subscriptions);
       }
     }
-    return excess;
+    excess.forEach(StorySubscription::declineAsGuest);
+  }
+
+  /// The room for stories that nobody has open, during one sweep. Add those most worth keeping
+  /// first.
+  public final class Lingering {
+    private final Map<String, Long> bytesByHome = new HashMap<>();
+    private final long allowedBytes = ownPartBytes() / 2;
+
+    /// Whether there is still room to keep `story`.
+    public boolean tryAdd(String story) {
+      boolean fits = true;
+      for (String home : Names.isInternal(story) ? List.<String>of() : homesOf(story)) {
+        fits &= bytesByHome.merge(home, bytesOf(story), Long::sum) <= allowedBytes;
+      }
+      return fits;
+    }
   }
 
   private long allowedBytes(String home) {

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.memory;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,24 +63,29 @@ public final class StoryMemoryQuota {
     }
   }
 
-  /// Takes the sizes anew, and returns the subscriptions that must go. O(open stories).
-  public List<StorySubscription> sweep() {
-    var excess = new LinkedHashSet<StorySubscription>();
-    byUser.forEach((user, holdings) -> {
-      holdings.forEach((story, holding) -> resize(user, holding, bytesOfStory.applyAsLong(story)));
-      long allowed = Math.max(2 * (quota.capacity() - quota.used()), modestBytes());
-      // Each byte given up also frees one, which raises the allowance by two: hence the 3.
-      long over = (quota.heldBy(user) - allowed) / 3;
+  /// Those who have a story open here.
+  public List<String> users() {
+    return List.copyOf(byUser.keySet());
+  }
+
+  /// Takes the sizes of the user's stories anew, and returns the subscriptions that must go.
+  public List<StorySubscription> sweep(String user) {
+    Map<String, Holding> holdings = byUser.getOrDefault(user, Map.of());
+    holdings.forEach((story, holding) -> resize(user, holding, bytesOfStory.applyAsLong(story)));
+    long allowed = Math.max(2 * (quota.capacity() - quota.used()), modestBytes());
+    // Each byte given up also frees one, which raises the allowance by two: hence the 3.
+    long over = (quota.heldBy(user) - allowed) / 3;
+    if (over <= 0) {
+      return List.of();
+    }
+    var excess = new ArrayList<StorySubscription>();
+    for (Holding latest : List.copyOf(holdings.values()).reversed()) {
       if (over > 0) {
-        for (Holding latest : List.copyOf(holdings.values()).reversed()) {
-          if (over > 0) {
-            over -= latest.bytes;
-            excess.addAll(latest.subscriptions);
-          }
-        }
+        over -= latest.bytes;
+        excess.addAll(latest.subscriptions);
       }
-    });
-    return List.copyOf(excess);
+    }
+    return excess;
   }
 
   private boolean isModest(String user) {

@@ -53,7 +53,7 @@ public final class FanOutTimer {
 
   /// There is something new to send. After a lull it goes at once.
   public void onUnsent() {
-    runAt(Math.max(dueMillis(), sentAtMillis + fanOutDelay.busyMillis()));
+    runAt(Math.max(dueMillis(), sentAtMillis + fanOutDelay.busyMillis(readers.count())));
   }
 
   /// The leading home has sent, and will again in about `periodMillis`.
@@ -63,7 +63,7 @@ public final class FanOutTimer {
       followUntilMillis = clock.nowMillis() + followMillis;
       if (readers.hasUnsent()) {
         // This node may have far more readers than the leader, or be slower.
-        runAt(sentAtMillis + Math.max(delayMillis / 2, fanOutDelay.busyMillis()));
+        runAt(sentAtMillis + Math.max(delayMillis / 2, fanOutDelay.busyMillis(readers.count())));
       }
     }
   }

@@ -1,53 +1,70 @@
 package org.quillhouse.sync.node.pacing;
 
-/// Sheds load at its source. From the node's own queueing delay it sets the *gap*: how long each
-/// laptop is to leave between offers. Keys merge on the laptop meanwhile, so the node gets the same
-/// keys in fewer messages, and every user gets the same share of its time.
+import org.quillhouse.sync.protocol.Protocol;
+
+/// Sheds load at its source. It sets the *gap*: how long a laptop is to leave between offers. Keys
+/// merge on the laptop meanwhile, so the node gets the same keys in fewer messages.
 ///
-/// It is an integral controller. The gap grows while the delay is above its target, and shrinks
-/// while it is below. A queue counts only if it stood for two samples in a row, so a pause of the
-/// process is not taken for load.
+/// **Only a standing queue is load**, as in CoDel. Laptops' messages must have waited over 25 ms,
+/// without a break, for half a second in which the node ran. So the queue that a pause leaves is
+/// worked off, and slows nobody afterwards. The gap then doubles each quarter of a second while the
+/// queue stands, and halves as fast once it does not.
 ///
-/// A gap helps only if there are many offers to merge. With few, the delay has another cause, such
-/// as a crowded machine, and the gap would grow to its limit for nothing. So it then grows only
-/// while the delay is ten times the target. For the node's thread.
+/// **A story's gap is in proportion to its laptops here**, so each story gets the same share of the
+/// node. The most crowded is slowed first, and the others only if that was not enough.
+///
+/// A gap helps only if there are many offers to merge. With few, the wait has another cause, such
+/// as a crowded machine, and must be ten times as long to count. For the node's thread.
 public final class LoadShedder {
   private static final int TARGET_DELAY_MILLIS = 25;
   private static final int FEW_OFFERS_TARGET_DELAY_MILLIS = 250;
   private static final int FEW_OFFERS_A_SECOND = 250;
+  private static final int STANDING_MILLIS = 500;
+  private static final double DOUBLING_MILLIS = 250;
+  private static final int FIRST_GAP_MILLIS = 100;
   private static final int MAX_GAP_MILLIS = 1_500;
   private static final int MAX_BATCH_MILLIS = 500;
 
-  /// How fast the gap shrinks on an idle node, and grows at twice the target, in ms for each ms.
-  private static final double GAIN = 0.5;
+  /// Laptops hear of a queue much sooner than they are slowed, or they would take it for a fault.
+  private static final int BUSY_AFTER_MILLIS = 100;
 
-  private static final double FASTEST_GROWTH = 8;
+  private static final int BUSY_FOR_MILLIS = 3_000;
 
-  /// So much growth is a burst, such as a failed rack's laptops arriving. The gap stays at 1 ms,
-  /// which tells laptops that the node is busy and holds no key back.
-  private static final int BURST_MILLIS = 400;
-
-  /// A longer time between samples was a pause.
-  private static final int LONGEST_STEP_MILLIS = 200;
+  /// Of a longer time between two samples, the rest was a pause.
+  private static final int LONGEST_STEP_MILLIS = 100;
 
   /// Gaps are multiples of this, so that laptops need not be told of every change.
   private static final int GRAIN_MILLIS = 20;
 
-  private double pressureMillis;
-  private double offersASecond = FEW_OFFERS_A_SECOND;
+  private double gapMillisPerLaptop;
+  private int mostLaptops = 1;
+  private long stoodMillis;
+  private long busyUntilMillis;
+  private boolean isBusy;
+  private boolean hasFewOffers = true;
   private long delayMillis;
   private long sampledAtMillis;
   private boolean sampledSinceTick;
 
-  /// The gap, which is 0 unless the node is overloaded.
-  public int gapMillis() {
-    int rounded = GRAIN_MILLIS * (int) (pressureMillis / GRAIN_MILLIS);
-    return rounded == 0 ? 0 : Math.max(1, rounded - BURST_MILLIS);
+  /// The gap for a laptop that types in a story with this many `laptops` here. On a busy node it is
+  /// at least 1 ms, which holds no key back and tells the laptop to be patient.
+  public int gapMillis(int laptops) {
+    if (!isBusy) {
+      return 0;
+    }
+    double millis = Math.min(gapMillisPerLaptop * laptops, MAX_GAP_MILLIS);
+    return Math.max(Protocol.LEAST_GAP_MILLIS, GRAIN_MILLIS * (int) (millis / GRAIN_MILLIS));
   }
 
-  /// How long to batch for readers meanwhile. Deliveries cost more than offers, so they merge too.
-  public int batchMillis() {
-    return Math.min(gapMillis() / 2, MAX_BATCH_MILLIS);
+  /// The gap of the most crowded story, which is 0 unless the node is busy.
+  public int longestGapMillis() {
+    return gapMillis(mostLaptops);
+  }
+
+  /// How long to batch for such a story's readers. Deliveries cost more than offers, so they merge
+  /// too.
+  public int batchMillis(int laptops) {
+    return Math.min(gapMillis(laptops) / 2, MAX_BATCH_MILLIS);
   }
 
   /// The latest sample.
@@ -55,37 +72,43 @@ public final class LoadShedder {
     return delayMillis;
   }
 
+  /// An offer has come, while the node is busy, for a story with this many `laptops` here.
+  public void onOffer(int laptops) {
+    mostLaptops = Math.max(mostLaptops, laptops);
+  }
+
   /// @param latestMillis how long a user's message has lately waited for its turn
   public void onQueueingDelay(long nowMillis, long latestMillis) {
-    long standingMillis = Math.min(delayMillis, latestMillis);
     long elapsedMillis = Math.min(nowMillis - sampledAtMillis, LONGEST_STEP_MILLIS);
-    double next = pressureAfter(elapsedMillis, standingMillis, TARGET_DELAY_MILLIS);
-    if (offersASecond < FEW_OFFERS_A_SECOND && next > BURST_MILLIS) {
-      double tolerant =
-          pressureAfter(elapsedMillis, standingMillis, FEW_OFFERS_TARGET_DELAY_MILLIS);
-      next = Math.max(BURST_MILLIS, tolerant);
+    long standingMillis = Math.min(delayMillis, latestMillis);
+    stoodMillis = standingMillis > TARGET_DELAY_MILLIS ? stoodMillis + elapsedMillis : 0;
+    boolean wouldAGapHelp =
+        standingMillis > (hasFewOffers ? FEW_OFFERS_TARGET_DELAY_MILLIS : TARGET_DELAY_MILLIS);
+    double factor = StrictMath.pow(2, elapsedMillis / DOUBLING_MILLIS);
+    if (wouldAGapHelp && (gapMillisPerLaptop > 0 || stoodMillis >= STANDING_MILLIS)) {
+      double first = (double) FIRST_GAP_MILLIS / mostLaptops;
+      gapMillisPerLaptop =
+          gapMillisPerLaptop == 0 ? first : Math.min(gapMillisPerLaptop * factor, MAX_GAP_MILLIS);
+    } else {
+      gapMillisPerLaptop /= factor;
+      gapMillisPerLaptop *= gapMillisPerLaptop * mostLaptops < GRAIN_MILLIS ? 0 : 1;
     }
-    pressureMillis = Math.clamp(next, 0, BURST_MILLIS + MAX_GAP_MILLIS);
+    if (stoodMillis >= BUSY_AFTER_MILLIS) {
+      busyUntilMillis = nowMillis + BUSY_FOR_MILLIS;
+    }
+    isBusy = gapMillisPerLaptop > 0 || nowMillis < busyUntilMillis;
+    mostLaptops = isBusy ? mostLaptops : 1;
     delayMillis = latestMillis;
     sampledAtMillis = nowMillis;
     sampledSinceTick = true;
   }
 
-  /// Called ten times a second. The rate is averaged over about half a second.
-  public void onOfferRate(long latestASecond) {
-    offersASecond += (latestASecond - offersASecond) / 5;
-  }
-
   /// A node that is sent nothing gets no samples, and has no queue.
-  public void tick(long nowMillis) {
+  void tick(long nowMillis, double offersASecond) {
+    hasFewOffers = offersASecond < FEW_OFFERS_A_SECOND;
     if (!sampledSinceTick) {
       onQueueingDelay(nowMillis, 0);
     }
     sampledSinceTick = false;
-  }
-
-  private double pressureAfter(long elapsedMillis, long standingMillis, int targetMillis) {
-    double excess = (double) standingMillis / targetMillis - 1;
-    return pressureMillis + elapsedMillis * Math.min(GAIN * excess, FASTEST_GROWTH);
   }
 }

@@ -4,12 +4,15 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.pacing.Slices;
 
 /// Gives each of many sessions only the ticks that it asks for, so that a tick does not visit every
 /// connection. Asking costs no allocation. For the node's thread.
 final class TickWheel {
   private static final int MAX_TICKS = 10;
+  private static final int SPREAD_MILLIS = NodeContext.TICK_MILLIS * 3 / 4;
   private static final long NEVER = Long.MAX_VALUE;
 
   /// One session's place.
@@ -31,25 +34,34 @@ final class TickWheel {
         slotOf(wanted).add(this);
       }
     }
+
+    private void tickIfDueAt(long number) {
+      if (dueTick == number) {
+        long sinceMillis = totalMillis - tickedAtMillis;
+        dueTick = NEVER;
+        tickedAtMillis = totalMillis;
+        onTick.accept(sinceMillis);
+      }
+    }
   }
 
   private final List<ArrayDeque<Entry>> slots =
       Stream.generate(ArrayDeque<Entry>::new).limit(MAX_TICKS + 1).toList();
+  private final Clock clock;
   private long tick;
   private long totalMillis;
 
+  TickWheel(Clock clock) {
+    this.clock = clock;
+  }
+
+  /// The entries that are due are ticked in [Slices], before the next call.
   void tick(long elapsedMillis) {
     totalMillis += elapsedMillis;
-    ArrayDeque<Entry> due = slotOf(++tick);
-    while (!due.isEmpty()) {
-      Entry entry = due.remove();
-      if (entry.dueTick == tick) {
-        long sinceMillis = totalMillis - entry.tickedAtMillis;
-        entry.dueTick = NEVER;
-        entry.tickedAtMillis = totalMillis;
-        entry.onTick.accept(sinceMillis);
-      }
-    }
+    long dueTick = ++tick;
+    List<Entry> due = List.copyOf(slotOf(dueTick));
+    slotOf(dueTick).clear();
+    Slices.walk(clock, due, SPREAD_MILLIS, entry -> entry.tickIfDueAt(dueTick), () -> {});
   }
 
   private ArrayDeque<Entry> slotOf(long number) {

@@ -77,7 +77,7 @@ class FanOutTimerTest implements Clock {
   void aBusyNodeBatchesForOneReaderToo() {
     Server busy = guests.getFirst();
     busy.readers = 1;
-    busy.delay.setBusyMillis(25);
+    busy.delay.setBusyMillis(_ -> 25);
 
     type(100);
 

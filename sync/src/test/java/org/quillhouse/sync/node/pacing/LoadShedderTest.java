@@ -2,11 +2,22 @@ package org.quillhouse.sync.node.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LoadShedderTest {
+  private static final int OFFERS_A_SECOND = 3_000;
+  private static final int SMALL_STORY = 5;
+  private static final int CROWD = 500;
+
   private final LoadShedder shedder = new LoadShedder();
   private long nowMillis;
+  private int largestStory = SMALL_STORY;
+
+  @BeforeEach
+  void beLoaded() {
+    shedder.tick(nowMillis, OFFERS_A_SECOND);
+  }
 
   @Test
   void aPauseOfTheProcessIsNotTakenForLoad() {
@@ -15,40 +26,69 @@ class LoadShedderTest {
     shedder.onQueueingDelay(nowMillis, 5_000);
     queueFor(10, 1);
 
-    assertThat(shedder.gapMillis()).isZero();
+    assertThat(shedder.longestGapMillis()).isZero();
+  }
+
+  @Test
+  void theQueueThatAPauseLeavesHoldsNoKeyBackWhileItIsWorkedOff() {
+    nowMillis += 200;
+    for (int waitMillis = 200; waitMillis > 0; waitMillis -= 5) {
+      queueFor(10, waitMillis);
+
+      assertThat(shedder.longestGapMillis()).isLessThanOrEqualTo(1);
+      assertThat(shedder.batchMillis(SMALL_STORY)).isZero();
+    }
   }
 
   @Test
   void aBurstMakesTheNodeBusyAndHoldsNoKeyBack() {
     queueFor(150, 100);
 
-    assertThat(shedder.gapMillis()).isOne();
+    assertThat(shedder.longestGapMillis()).isOne();
   }
 
   @Test
   void aStandingQueueOpensAGapWhichStaysShortEnoughToSaveWithinTwoSeconds() {
-    queueFor(1_000, 100);
-    assertThat(shedder.gapMillis()).isGreaterThan(500);
+    queueFor(1_200, 100);
+    assertThat(shedder.gapMillis(SMALL_STORY)).isGreaterThan(500);
 
     queueFor(60_000, 1_000);
-    assertThat(shedder.gapMillis()).isLessThanOrEqualTo(1_500);
+    assertThat(shedder.gapMillis(CROWD)).isLessThanOrEqualTo(1_500);
+  }
+
+  @Test
+  void anOverwhelmedStoryIsSlowedAllTheWayBeforeAnyOtherIs() {
+    largestStory = CROWD;
+
+    queueFor(1_500, 100);
+
+    assertThat(shedder.gapMillis(CROWD)).isEqualTo(1_500);
+    assertThat(shedder.batchMillis(CROWD)).isEqualTo(500);
+    assertThat(shedder.gapMillis(SMALL_STORY)).isOne();
+    assertThat(shedder.batchMillis(SMALL_STORY)).isZero();
+
+    queueFor(1_500, 100);
+
+    assertThat(shedder.gapMillis(SMALL_STORY)).isGreaterThan(500);
   }
 
   @Test
   void theGapClosesWithinFiveSecondsOfTheLastMessage() {
+    largestStory = CROWD;
     queueFor(60_000, 1_000);
 
     for (int tick = 0; tick < 50; tick++) {
       nowMillis += 100;
-      shedder.tick(nowMillis);
+      shedder.tick(nowMillis, 0);
     }
 
-    assertThat(shedder.gapMillis()).isZero();
+    assertThat(shedder.longestGapMillis()).isZero();
   }
 
   private void queueFor(int millis, int delayMillis) {
     for (int passed = 0; passed < millis; passed += 10) {
       nowMillis += 10;
+      shedder.onOffer(largestStory);
       shedder.onQueueingDelay(nowMillis, delayMillis);
     }
   }

@@ -144,10 +144,6 @@ final class TypingScene {
     for (int i = (int) (++turns % TURNS_A_PING); i < typists.size(); i += TURNS_A_PING) {
       typists.get(i).ping();
     }
-    if (turns % (TURNS_A_SECOND / 10) == 0) {
-      // So that the nodes batch as busy ones do.
-      nodes.forEach(it -> it.node.onCpuDemand(80, 100));
-    }
     long bytesBefore = THREADS.getCurrentThreadAllocatedBytes();
     long nanosBefore = THREADS.getCurrentThreadCpuTime();
     nodes.forEach(TurnNode::turn);

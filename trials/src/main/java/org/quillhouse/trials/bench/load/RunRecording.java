@@ -18,7 +18,7 @@ public record RunRecording(
   /// One laptop in one story.
   public record Writer(String story, String user) {}
 
-  /// @param refusals when the laptop was refused, with an entry for each time
+  /// @param refusals each time that the laptop was refused, or told its user of a delay
   public record Typed(
       Writer writer, boolean hot, long[] due, long[] pressed, long[] saved, long[] refusals) {}
 
