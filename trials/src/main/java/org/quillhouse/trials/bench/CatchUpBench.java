@@ -84,6 +84,9 @@ public final class CatchUpBench extends ClusterBenchmark {
       List<String> ids =
           IntStream.range(0, count).mapToObj(i -> testbed.story("new-" + i)).toList();
       run.arrive();
+      // The count begins anew with each start.
+      double loadedBefore =
+          fault == Fault.PAUSE ? cluster.metric(away, "quillhouse_stories_repaired_total") : 0;
       run.begin(options.seconds());
       takeAway(cluster, away, fault);
       write(testbed, ids);
@@ -111,11 +114,15 @@ public final class CatchUpBench extends ClusterBenchmark {
       double to = run.second();
       RunLatencies latencies = run.end();
       run.answerCheck().checkAll();
-      if (!ids.stream().allMatch(id -> hasText(cluster, away, id))) {
+      if (!ids.parallelStream().allMatch(id -> hasText(cluster, away, id))) {
         throw new BenchFailure("the node's disk lacks a story");
       }
       String name = fault.name().toLowerCase(Locale.ROOT);
       measurements.atMost(name + ": caught up", "s", to - from, 5.0);
+      measurements.add(
+          name + ": stories loaded to catch up",
+          "stories",
+          cluster.metric(away, "quillhouse_stories_repaired_total") - loadedBefore);
       measurements.add(
           name + ": saved p99 meanwhile",
           "ms",
