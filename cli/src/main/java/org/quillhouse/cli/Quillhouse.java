@@ -12,6 +12,7 @@ import org.quillhouse.cli.confirm.ConfirmCommand;
 import org.quillhouse.cli.delivery.CustomerCommand;
 import org.quillhouse.cli.delivery.DeliverCommand;
 import org.quillhouse.cli.delivery.ProviderCommand;
+import org.quillhouse.cli.keys.KeysCommand;
 import org.quillhouse.cli.laptops.LaptopsCommand;
 import org.quillhouse.cli.scripts.CatCommand;
 import org.quillhouse.cli.scripts.ExportCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       TokenCommand.class,
       RevokeCommand.class,
+      KeysCommand.class,
       HistoryCommand.class,
       AuditCommand.class,
       TopicsCommand.class,

@@ -1,5 +1,6 @@
 package org.quillhouse.cli;
 
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,10 +14,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.FolderOption;
+import org.quillhouse.cli.keys.NodesKeys;
 import org.quillhouse.node.api.ClusterStatus;
 import org.quillhouse.node.api.NodeStatus;
 import org.quillhouse.node.backup.FollowRoutes;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.KeyRing;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.http.HttpAnswer;
 import org.quillhouse.sync.Member;
@@ -43,6 +46,7 @@ final class StatusCommand implements Callable<Integer> {
     var views = new HashMap<String, NodeStatus>();
     var refusing = new TreeSet<String>();
     OptionalLong lagMillis;
+    NodesKeys keys;
     try (var admin = new AdminClient(folder)) {
       ask(admin, members.values(), views, refusing);
       // This copy of cluster.json may not know of nodes that were added from another.
@@ -52,9 +56,10 @@ final class StatusCommand implements Callable<Integer> {
               .filter(member -> members.putIfAbsent(member.name(), member) == null)
               .toList();
       ask(admin, others, views, refusing);
-      lagMillis =
-          backupLag(
-              admin, members.values().stream().filter(it -> views.containsKey(it.name())).toList());
+      List<Member> running =
+          members.values().stream().filter(it -> views.containsKey(it.name())).toList();
+      lagMillis = backupLag(admin, running);
+      keys = NodesKeys.ask(admin, running);
     }
     if (!refusing.isEmpty()) {
       String trouble =
@@ -66,14 +71,17 @@ final class StatusCommand implements Callable<Integer> {
       System.err.println("Shown as down, since " + trouble);
     }
     ClusterStatus status = ClusterStatus.of(members.values(), views);
+    KeyRing ring = folder.secret().ring();
     if (json) {
       ObjectNode all = Json.MAPPER.valueToTree(status);
       lagMillis.ifPresent(it -> all.put("backupLagMillis", it));
+      all.putPOJO("onOldKeys", keys.usersOfOldKeys(ring));
       System.out.println(all);
     } else {
       System.out.print(status.table());
       lagMillis.ifPresent(it ->
           System.out.printf(Locale.ROOT, "The lag of backup --follow is %.1f s.%n", it / 1000.0));
+      keys.describe(ring, Instant.now()).forEach(System.out::println);
     }
     return status.isHealthy() ? 0 : 1;
   }

@@ -100,6 +100,7 @@ class ModulesTest {
           "cli.cluster",
           "cli.confirm",
           "cli.delivery",
+          "cli.keys",
           "cli.laptops",
           "cli.scripts",
           "cli.common",

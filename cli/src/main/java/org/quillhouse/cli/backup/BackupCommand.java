@@ -107,7 +107,7 @@ public final class BackupCommand implements Callable<Integer> {
         new FollowedFolder(
             path, new Checksum(cluster.secret().checksumKey()), LEAST_BYTES_TO_MERGE)) {
       var follower = new BackupFollower(path, folder, cluster, admin, timeout);
-      ReceiptKeysFile.write(ReceiptKeysFile.beside(path), cluster.secret().receiptKeys());
+
       follower.run();
     }
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.purge.PurgeRoutes;
+import org.quillhouse.sync.node.env.ReceiptKey;
 
 /// `backup --follow`: one whole backup, and then one of the difference after another, for ever. A
 /// shard or a story that does not come at once is left to a later round. A folder that cannot be
@@ -35,6 +37,7 @@ final class BackupFollower {
   private final ChangeSources changes;
   private final Duration timeout;
   private final AdminClient admin;
+  private List<ReceiptKey> writtenKeys = List.of();
   private String lastSaid = "";
 
   BackupFollower(
@@ -58,6 +61,7 @@ final class BackupFollower {
   }
 
   void run() throws IOException, InterruptedException {
+    writeReceiptKeys();
     var following = new FollowRoutes.Following(true);
     repeat(() -> {
       admin.order(FollowRoutes.LAG, following, 0, FollowRoutes.Lag.class);
@@ -117,11 +121,20 @@ final class BackupFollower {
       slow.cancel(false);
     }
     RestoreTrail.clear(path, origin);
+    writeReceiptKeys();
     confirmPurges();
     if (lack.isEmpty()) {
       say(path + " has caught up, and follows the cluster.");
     } else if (folder.held().orElseThrow().moment().began().plus(BEHIND).isBefore(Instant.now())) {
       say(path + " is falling behind in " + lack.get());
+    }
+  }
+
+  private void writeReceiptKeys() throws IOException {
+    List<ReceiptKey> keys = admin.receiptKeys();
+    if (!keys.equals(writtenKeys)) {
+      ReceiptKeysFile.write(ReceiptKeysFile.beside(path), keys);
+      writtenKeys = keys;
     }
   }
 

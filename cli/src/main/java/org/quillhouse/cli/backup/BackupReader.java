@@ -31,7 +31,8 @@ final class BackupReader {
       OptionalLong firstClusterId,
       Optional<BackupOrigin> origin,
       Optional<BackupMoment> moment,
-      Map<String, GossipMap.Entry> orders) {}
+      Map<String, GossipMap.Entry> orders,
+      boolean hasOrders) {}
 
   private static final int MAX_HEADING_BYTES = 32;
 
@@ -101,7 +102,8 @@ final class BackupReader {
           OptionalLong.of(origin.firstClusterId()),
           Optional.of(origin),
           Optional.of(moment),
-          orders);
+          orders,
+          format >= HAS_ORDERS);
     } catch (InvalidPathException e) {
       throw new IOException("it is damaged", e);
     }
@@ -117,7 +119,8 @@ final class BackupReader {
         id.length == 0 ? OptionalLong.empty() : OptionalLong.of(ByteBuffer.wrap(id).getLong()),
         Optional.empty(),
         Optional.empty(),
-        Map.of());
+        Map.of(),
+        false);
   }
 
   private static void readArchived(DataInputStream in, int format, Consumer<Succession> archived)

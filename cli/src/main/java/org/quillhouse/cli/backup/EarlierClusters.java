@@ -17,6 +17,8 @@ import java.util.function.Predicate;
 import org.quillhouse.cli.common.CustomerNotes;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.ClusterSecret;
+import org.quillhouse.node.config.KeyRing;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.sync.node.env.ReceiptKey;
@@ -108,6 +110,18 @@ final class EarlierClusters {
 
   void copyLaterCustomersTo(ClusterFolder restored) throws IOException {
     new CustomerNotes(restored.path()).copyFrom(began, realFolders());
+  }
+
+  /// The ring of the cluster that made the backup, whose revocations that has.
+  KeyRing ringOfOrigin() {
+    return found.stream()
+        .map(ClusterFolder::secret)
+        .filter(it -> origin.filter(made -> made.issuer() == it.issuer()).isPresent())
+        .map(ClusterSecret::ring)
+        .findFirst()
+        .orElseThrow(() ->
+            new SetupException(
+                "--keep-customers-tokens needs the folder of the cluster that made the backup; give it as --old-dir"));
   }
 
   private List<Path> realFolders() {

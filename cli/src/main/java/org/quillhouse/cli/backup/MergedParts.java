@@ -73,7 +73,8 @@ final class MergedParts {
         first.firstClusterId(),
         first.origin(),
         laterMoment.or(first::moment),
-        Map.copyOf(orders));
+        Map.copyOf(orders),
+        first.hasOrders());
   }
 
   private void add(BackupParts.Part part) {

@@ -35,6 +35,7 @@ import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.Erasure;
 import org.quillhouse.node.signoff.WireInBackup;
 import org.quillhouse.node.signoff.customer.WireLoss;
+import org.quillhouse.node.token.Revocations;
 import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.Checksum;
@@ -84,6 +85,14 @@ public final class RestoreCommand implements Runnable {
           "Lets embargoed items go out when they are due. Only for a planned move, in which nothing was signed off after the backup.")
   boolean keepsEmbargoes;
 
+  /// Spares every customer a new token. It is off because a restore is also the cure for stolen
+  /// keys, and a revocation since the backup is lost. See journal/decisions/a-ring-of-keys.md.
+  @Option(
+      names = "--keep-customers-tokens",
+      description =
+          "Goes on taking the wire tokens of the cluster that made the backup, unless it had revoked them by then.")
+  boolean keepsCustomersTokens;
+
   private final WireInBackup wire = new WireInBackup(Instant.now());
   private final Map<String, BulkLoader> disks = new HashMap<>();
   private final RestoredArchivings archivings = new RestoredArchivings();
@@ -115,7 +124,7 @@ public final class RestoreCommand implements Runnable {
       }
       BackupReader.Summary found;
       EarlierClusters earlier;
-      List<ReceiptKey> earlierKeys;
+      ClusterSecret secret;
       try {
         claimAll(folder, nodes, backup);
         // Read through once, so that a damaged file leaves the cluster as it was.
@@ -145,7 +154,17 @@ public final class RestoreCommand implements Runnable {
         if (earlier.lacksFolder()) {
           askBeforeReopening();
         }
-        earlierKeys = earlier.receiptKeys(givenKeys);
+        // The folder's own may have been used, by nodes that ran from copies. Only a new secret
+        // tells
+        // laptops of the restore, and voids the tokens that had been revoked.
+        secret = ClusterSecret.generate().asRestored(earlier.receiptKeys(givenKeys));
+        if (keepsCustomersTokens) {
+          if (!found.hasOrders()) {
+            throw new SetupException(
+                "a backup from before 0.4.0 has no revocations, so it cannot keep any token");
+          }
+          secret = secret.keepingCustomersOf(earlier.ringOfOrigin());
+        }
         wire.repeatCustomers(earlier.laterCustomers());
       } catch (IOException | RuntimeException e) {
         for (ClusterFile.Entry node : startable) {
@@ -153,9 +172,7 @@ public final class RestoreCommand implements Runnable {
         }
         throw e;
       }
-      // The folder's own may have been used, by nodes that ran from copies. Only a new secret tells
-      // laptops of the restore, and voids the tokens that had been revoked.
-      ClusterSecret secret = ClusterSecret.generate().asRestored(earlierKeys);
+
       Set<String> damaged =
           load(backup, found.stories(), configOf(nodes.getFirst()), secret.checksumKey());
       folder.continueCluster(earlier.firstClusterId().orElse(folder.firstClusterId()), secret);
@@ -178,6 +195,9 @@ public final class RestoreCommand implements Runnable {
       }
       var orders = new HashMap<>(archivings.orders());
       orders.putAll(purges);
+      if (keepsCustomersTokens) {
+        orders.putAll(Revocations.among(found.orders()));
+      }
       orders.putAll(wire.orders());
       found.moment().ifPresent(it -> orders.putAll(WireLoss.backedUpAt(it.began())));
       if (earlier.lacksFolder()) {

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.delivery.DeliveryProgress;
 import org.quillhouse.node.delivery.DeliveryRoutes;
@@ -50,6 +51,7 @@ final class DeliverySource {
   record Granted(PushPermit permit, long askedMillis, long askedEpochMillis) {}
 
   private final AdminClient admin;
+  private final ClusterSecret secret;
   private final Tokens tokens;
   private final InstantSource timeOfDay;
   private final Map<String, FutureTask<Optional<HttpAnswer>>> items = new ConcurrentHashMap<>();
@@ -60,7 +62,8 @@ final class DeliverySource {
   DeliverySource(ClusterFolder folder, InstantSource timeOfDay) {
     this.timeOfDay = timeOfDay;
     admin = new AdminClient(folder);
-    tokens = new Tokens(folder.secret(), timeOfDay);
+    secret = folder.secret();
+    tokens = new Tokens(secret, timeOfDay);
   }
 
   /// Asks all nodes at once, and returns the answers that come in time.
@@ -228,6 +231,7 @@ final class DeliverySource {
   private HttpAnswer sendTo(Member node, String path, @Nullable Object body, Duration timeout)
       throws InterruptedException {
     URI url = URI.create(node.url() + path);
+    secret.reread();
     // As a customer, since an admin would be given killed words.
     String token =
         path.startsWith("/api/stories/")

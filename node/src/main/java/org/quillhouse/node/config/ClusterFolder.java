@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -30,7 +31,7 @@ import org.quillhouse.sync.Triples;
 /// ```
 /// cluster.json      where everything is
 /// cluster.lock      held by a command while it changes cluster.json
-/// cluster.key       the secret, from which tokens are made
+/// cluster.key       the secret, and the ring of keys from which tokens are made
 /// desk.id           the first cluster's id, which a restore takes from its backup
 /// unfinished        locked by the command that makes the cluster, and then renamed to cluster.json
 /// has-run           once a node has answered a command from this folder
@@ -147,6 +148,26 @@ public final class ClusterFolder {
       FirstClusterIdFile.write(folder, firstClusterId);
       DurableFiles.writeSecret(folder.resolve(SECRET), secretText);
     }
+  }
+
+  /// Replaces the ring here, and in those nodes' folders that are here.
+  public void writeRing(KeyRing ring) {
+    String text = secret().with(ring).fileText();
+    try {
+      DurableFiles.writeSecret(dir.resolve(SECRET), text);
+      for (ClusterFile.Entry node : clusterFile().nodes()) {
+        Path config = Path.of(node.config());
+        if (Files.exists(config)) {
+          DurableFiles.writeSecret(config.resolveSibling(ConfigFile.read(config).secret()), text);
+        }
+      }
+    } catch (IOException e) {
+      throw new SetupException("cannot write the keys in " + dir, e);
+    }
+  }
+
+  public Path secretFile() {
+    return dir.resolve(SECRET);
   }
 
   /// Begins a node's week for its first start again, since a site may be prepared long before a
@@ -272,6 +293,7 @@ public final class ClusterFolder {
   public ClusterFile.Entry writeNode(Member member, ConfigFile file) {
     Path folder = dir.resolve(NODES).resolve(member.name());
     Path config = folder.resolve("node.json");
+    boolean isNew = Files.notExists(folder);
     try {
       DurableFiles.createFolder(folder);
       DurableFiles.writeSecret(folder.resolve(file.secret()), secret().fileText());
@@ -281,8 +303,14 @@ public final class ClusterFolder {
         writeTlsFiles(member, folder, tls);
       }
       DurableFiles.write(config, Json.pretty(file));
-    } catch (IOException e) {
-      throw new SetupException("cannot write to " + folder, e);
+    } catch (IOException | SetupException e) {
+      // Half a folder would hold the secret.
+      if (isNew) {
+        deleteIfPossible(folder);
+      }
+      throw e instanceof SetupException known
+          ? known
+          : new SetupException("cannot write to " + folder, e);
     }
     return new ClusterFile.Entry(
         member.name(),
@@ -290,6 +318,16 @@ public final class ClusterFolder {
         member.url(),
         config.toString(),
         folder.resolve(file.data()).toString());
+  }
+
+  private static void deleteIfPossible(Path folder) {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.toList().reversed()) {
+        Files.delete(file);
+      }
+    } catch (IOException | UncheckedIOException _) {
+      // The caller reports why the folder could not be written.
+    }
   }
 
   /// A file outside the node's folder is the agency's, and another node may be using it.

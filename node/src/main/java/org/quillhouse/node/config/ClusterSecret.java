@@ -1,42 +1,43 @@
 package org.quillhouse.node.config;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.ReceiptKey;
 
-/// The one secret that a cluster's nodes share. Each use has a key of its own, derived from it, so
-/// that nothing signed for one purpose is good for another. Immutable.
+/// The file `cluster.key`, which a cluster's nodes share. Its first line is the secret, which never
+/// changes, since stored digests and customers' cursors depend on it. All that lets anybody in is
+/// signed by the [KeyRing] in its other lines, which can change while the cluster runs. Any thread
+/// may call it.
 public final class ClusterSecret {
-  private static final int BYTES = 32;
-
-  /// In the file, this line follows the secret. The earlier clusters' receipt keys follow it.
+  /// In the file, this line may follow the secret.
   private static final String RESTORED = "restored";
 
-  private final byte[] secret;
+  private final KeyRing.Key secret;
   private final boolean restored;
-  private final List<ReceiptKey> earlierReceiptKeys;
+  private final @Nullable Path file;
+  private volatile KeyRing ring;
 
-  private ClusterSecret(byte[] secret, boolean restored, List<ReceiptKey> earlierReceiptKeys) {
+  private ClusterSecret(KeyRing.Key secret, boolean restored, KeyRing ring, @Nullable Path file) {
     this.secret = secret;
     this.restored = restored;
-    this.earlierReceiptKeys = List.copyOf(earlierReceiptKeys);
+    this.ring = ring;
+    this.file = file;
   }
 
   public static ClusterSecret generate() {
-    var secret = new byte[BYTES];
-    new SecureRandom().nextBytes(secret);
-    return new ClusterSecret(secret, false, List.of());
+    var secret = KeyRing.Key.generate();
+    return new ClusterSecret(secret, false, KeyRing.of(secret), null);
   }
 
   public static ClusterSecret read(Path file) {
@@ -46,19 +47,46 @@ public final class ClusterSecret {
     } catch (IOException e) {
       throw new SetupException("cannot read the cluster's secret", e);
     }
-    String hex = lines.isEmpty() ? "" : lines.getFirst();
-    boolean restored = lines.size() > 1;
-    if (hex.length() != 2 * BYTES
-        || !hex.chars().allMatch(HexFormat::isHexDigit)
-        || (restored && !lines.get(1).equals(RESTORED))) {
-      throw new SetupException(file + " should hold " + 2 * BYTES + " hex digits");
-    }
+    KeyRing.Key secret;
     try {
-      List<ReceiptKey> earlier = lines.stream().skip(2).map(ReceiptKey::parse).toList();
-      return new ClusterSecret(HexFormat.of().parseHex(hex), restored, earlier);
+      secret = new KeyRing.Key(lines.isEmpty() ? "" : lines.getFirst().toLowerCase(Locale.ROOT));
+    } catch (IllegalArgumentException _) {
+      throw new SetupException(file + " should hold " + 2 * KeyRing.Key.BYTES + " hex digits");
+    }
+    boolean restored = lines.size() > 1 && lines.get(1).equals(RESTORED);
+    try {
+      return new ClusterSecret(
+          secret,
+          restored,
+          KeyRing.parse(lines.subList(restored ? 2 : 1, lines.size()), secret),
+          file);
     } catch (IllegalArgumentException e) {
       throw new SetupException(file + " is damaged: " + e.getMessage());
     }
+  }
+
+  /// As of the last [#reread]. It is the same object for as long as nothing changes.
+  public KeyRing ring() {
+    return ring;
+  }
+
+  /// Takes up the ring that the file has now. Returns why it has kept the one that it had, if the
+  /// file will not do, as when it is half copied.
+  public synchronized Optional<String> reread() {
+    try {
+      ClusterSecret now = file == null ? this : read(file);
+      if (!now.secret.equals(secret)) {
+        return Optional.of(file + " is another cluster's");
+      }
+      ring = now.ring.equals(ring) ? ring : now.ring;
+      return Optional.empty();
+    } catch (SetupException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  public ClusterSecret with(KeyRing other) {
+    return new ClusterSecret(secret, restored, other, null);
   }
 
   /// Whether the cluster carries on an older one. This file says so because it is the one that no
@@ -69,28 +97,42 @@ public final class ClusterSecret {
 
   /// @param earlier the keys of the clusters whose receipts the restored one honours
   public ClusterSecret asRestored(List<ReceiptKey> earlier) {
-    return new ClusterSecret(secret, true, earlier);
+    return new ClusterSecret(
+        secret, true, new KeyRing(ring.keys(), ring.signing(), List.of(), earlier), null);
+  }
+
+  /// The same, but it also takes the tokens that an earlier cluster's customers have.
+  public ClusterSecret keepingCustomersOf(KeyRing earlier) {
+    List<KeyRing.Key> kept =
+        Stream.concat(earlier.customersKeys().stream(), earlier.keys().stream()).toList();
+    return with(new KeyRing(ring.keys(), ring.signing(), kept, ring.earlierReceiptKeys()));
   }
 
   /// What [#read] reads.
   String fileText() {
-    var text = new StringJoiner("\n", "", "\n").add(HexFormat.of().formatHex(secret));
+    var text = new StringJoiner("\n", "", "\n").add(secret.hex());
     if (restored) {
       text.add(RESTORED);
     }
-    earlierReceiptKeys.forEach(key -> text.add(key.spelled()));
+    ring.lines(secret).forEach(text::add);
     return text.toString();
   }
 
-  /// This cluster's key, and then those of the clusters that it was restored from.
+  /// The one that signs, this cluster's others, and then those of the clusters that it was restored
+  /// from.
   public List<ReceiptKey> receiptKeys() {
-    var own = new ReceiptKey(issuer(), checksumKey(), HexFormat.of().formatHex(keyFor("receipts")));
-    return Stream.concat(Stream.of(own), earlierReceiptKeys.stream()).distinct().toList();
+    KeyRing now = ring;
+    Stream<ReceiptKey> own =
+        now.signingFirst().stream()
+            .map(it ->
+                new ReceiptKey(
+                    issuer(), checksumKey(), HexFormat.of().formatHex(it.forPurpose("receipts"))));
+    return Stream.concat(own, now.earlierReceiptKeys().stream()).distinct().toList();
   }
 
-  /// 32 bytes that are the same on every node, and differ for each `purpose`.
+  /// 32 bytes that are the same on every node for good, and differ for each `purpose`.
   public byte[] keyFor(String purpose) {
-    return hmac(secret, purpose.getBytes(UTF_8));
+    return secret.forPurpose(purpose);
   }
 
   /// Names the cluster, in tokens and to laptops. It is no secret.

@@ -14,10 +14,13 @@ import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
@@ -49,6 +52,21 @@ public final class Pem {
     } catch (GeneralSecurityException | IOException e) {
       throw new SetupException("cannot use the certificate in " + ca, e);
     }
+  }
+
+  /// When a chain stops being valid: when one of its certificates expires, or the last of the
+  /// trusted ones that have its issuer's name.
+  public static Instant expiryOf(List<X509Certificate> chain, List<X509Certificate> trusted) {
+    Optional<Instant> ofAuthority =
+        trusted.stream()
+            .filter(
+                it -> it.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
+            .map(it -> it.getNotAfter().toInstant())
+            .max(Instant::compareTo);
+    return Stream.concat(
+            chain.stream().map(it -> it.getNotAfter().toInstant()), ofAuthority.stream())
+        .min(Instant::compareTo)
+        .orElseThrow();
   }
 
   /// At least one.

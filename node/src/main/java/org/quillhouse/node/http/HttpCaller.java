@@ -9,9 +9,11 @@ import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -22,18 +24,50 @@ import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Pem;
+import org.quillhouse.node.config.SetupException;
 
 /// The HTTP client with which commands and nodes ask a node. A request's timeout is the longest
 /// *silence*, so a long answer on a slow line may take any time. Whatever is given up is cancelled,
 /// and takes no more of the line. Any thread may call it.
 public final class HttpCaller implements AutoCloseable {
-  private final HttpClient http;
+  private final @Nullable Path ca;
+  private HttpClient http;
+  private List<X509Certificate> trusted;
+  private boolean isClosed;
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
 
-  /// @param ca has signed the nodes' certificates, if it is given
+  /// @param ca has signed the nodes' certificates, if it is given. It is read again after any
+  ///   handshake has failed, so a caller that runs for months follows a change of authority.
   public HttpCaller(@Nullable Path ca) {
-    http = NodeClient.builder(ca).executor(Executors.newVirtualThreadPerTaskExecutor()).build();
+    this.ca = ca;
+    trusted = ca == null ? List.of() : Pem.certificates(ca);
+    http = newClient(ca);
+  }
+
+  private static HttpClient newClient(@Nullable Path ca) {
+    return NodeClient.builder(ca).executor(Executors.newVirtualThreadPerTaskExecutor()).build();
+  }
+
+  private synchronized HttpClient http() {
+    return http;
+  }
+
+  private synchronized void rereadAuthorities() {
+    try {
+      List<X509Certificate> now = ca == null ? trusted : Pem.certificates(ca);
+      if (!now.equals(trusted) && !isClosed) {
+        HttpClient old = http;
+        http = newClient(ca);
+        trusted = now;
+        old.shutdown();
+      }
+    } catch (SetupException _) {
+      // It may be half copied. The caller reports the handshake, and the next one looks again.
+    }
   }
 
   /// An interrupt cancels the request, which must have a timeout.
@@ -42,7 +76,7 @@ public final class HttpCaller implements AutoCloseable {
     String server = serverOf(request.uri());
     var body = new WatchedBody();
     CompletableFuture<HttpResponse<byte[]>> exchange =
-        http.sendAsync(withoutTimeout(request), _ -> body);
+        http().sendAsync(withoutTimeout(request), _ -> body);
     try {
       while (true) {
         long leftNanos = patience.toNanos() - body.silentNanos();
@@ -57,6 +91,10 @@ public final class HttpCaller implements AutoCloseable {
         }
       }
     } catch (ExecutionException e) {
+      if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+          .anyMatch(SSLException.class::isInstance)) {
+        rereadAuthorities();
+      }
       return failed(server, e.getCause() instanceof Exception cause ? cause : e);
     } finally {
       exchange.cancel(true);
@@ -91,7 +129,8 @@ public final class HttpCaller implements AutoCloseable {
 
   /// It waits for no answer.
   @Override
-  public void close() {
+  public synchronized void close() {
+    isClosed = true;
     http.shutdownNow();
   }
 

@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -39,6 +40,7 @@ public final class Tls {
 
   private static final ByteBufAllocator BUFFERS = ByteBufAllocator.DEFAULT;
 
+  private final Instant expiresAt;
   private final SslContext clients;
   private final SslContext callers;
   private final SslContext calls;
@@ -54,6 +56,7 @@ public final class Tls {
     List<X509Certificate> chain = Pem.certificates(files.certificate());
     PrivateKey key = Pem.currentKeyOf(chain.getFirst(), files);
     List<X509Certificate> trusted = Pem.certificates(files.ca());
+    expiresAt = Pem.expiryOf(chain, trusted);
     boolean nativeCode = OpenSsl.isAvailable() && List.of("EC", "RSA").contains(key.getAlgorithm());
     // PKCS #12 would stretch a password ten thousand times, on every start, to guard nothing.
     UnaryOperator<SslContextBuilder> common =
@@ -102,6 +105,11 @@ public final class Tls {
       caller.close();
       listener.close();
     }
+  }
+
+  /// See [Pem#expiryOf].
+  public Instant expiresAt() {
+    return expiresAt;
   }
 
   /// Steps of handshakes that wait for a thread.

@@ -1,5 +1,6 @@
 package org.quillhouse.node.token;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import org.quillhouse.node.net.peer.GossipMap;
@@ -19,6 +20,13 @@ public record Revocations(GossipMap orders) {
   /// Voids every token, in place of revocations that may have been lost.
   public static Map<String, GossipMap.Entry> orderForAll(long epochSeconds) {
     return Map.of(ALL, new GossipMap.Entry(epochSeconds, ""));
+  }
+
+  /// Just the revocations among these orders.
+  public static Map<String, GossipMap.Entry> among(Map<String, GossipMap.Entry> orders) {
+    var revocations = new HashMap<>(orders);
+    revocations.keySet().removeIf(it -> !it.startsWith(REVOKED) && !it.equals(ALL));
+    return revocations;
   }
 
   public boolean voidsAll(long issuedAtEpochSeconds) {

@@ -15,6 +15,7 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.KeyRing;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.protocol.Protocol;
@@ -30,8 +32,9 @@ import org.quillhouse.text.edit.Author;
 
 /// Makes and checks a cluster's tokens: JWTs that name a user, a role, any groups and an expiry.
 ///
-/// They are signed with HMAC. Every node holds the cluster's secret anyway, and the check is cheap
-/// enough for the core's thread while a rack's laptops reconnect. Any thread may call it.
+/// They are signed with HMAC, by the [KeyRing] as it stands. Every node holds that anyway, and the
+/// check is cheap enough for the core's thread while a rack's laptops reconnect. Any thread may
+/// call it.
 public final class Tokens implements Authenticator {
   public static final String USER_RULE = "1 to 128 bytes of UTF-8, with no control characters";
 
@@ -46,8 +49,14 @@ public final class Tokens implements Authenticator {
   /// Short, but longer than any two machines' clocks should differ by.
   private static final Duration REQUEST_LIFETIME = Duration.ofMinutes(10);
 
-  private final MACSigner signer;
-  private final MACVerifier verifier;
+  /// @param isForCustomers whether it is from before a restore
+  private record Accepted(KeyRing.Key key, MACVerifier verifier, boolean isForCustomers) {}
+
+  private record Derived(KeyRing ring, MACSigner signer, List<Accepted> accepted) {}
+
+  private final ClusterSecret secret;
+  private final TokenUse use = new TokenUse();
+  private volatile Derived derived;
   private final InstantSource clock;
   private final @Nullable Revocations revocations;
   private final String nodeUrl;
@@ -71,13 +80,38 @@ public final class Tokens implements Authenticator {
     issuer = HexFormat.of().toHexDigits(secret.issuer());
     this.clock = clock;
     this.revocations = revocations;
+    this.secret = secret;
+    derived = derive(secret.ring());
+  }
+
+  private static Derived derive(KeyRing ring) {
     try {
-      byte[] key = secret.keyFor("tokens");
-      signer = new MACSigner(key);
-      verifier = new MACVerifier(key);
+      var accepted = new ArrayList<Accepted>();
+      for (KeyRing.Key key : ring.signingFirst()) {
+        accepted.add(new Accepted(key, new MACVerifier(key.forPurpose("tokens")), false));
+      }
+      for (KeyRing.Key key : ring.customersKeys()) {
+        accepted.add(new Accepted(key, new MACVerifier(key.forPurpose("tokens")), true));
+      }
+      return new Derived(ring, new MACSigner(ring.signing().forPurpose("tokens")), accepted);
     } catch (JOSEException e) {
       throw new IllegalStateException("a derived key is long enough", e);
     }
+  }
+
+  private Derived keys() {
+    KeyRing ring = secret.ring();
+    Derived known = derived;
+    if (known.ring() != ring) {
+      known = derive(ring);
+      derived = known;
+    }
+    return known;
+  }
+
+  /// Of the tokens that it has accepted.
+  public TokenUse use() {
+    return use;
   }
 
   public static boolean isValidUser(String user) {
@@ -136,7 +170,7 @@ public final class Tokens implements Authenticator {
             .build();
     var token = new SignedJWT(HEADER, claims);
     try {
-      token.sign(signer);
+      token.sign(keys().signer());
     } catch (JOSEException e) {
       throw new IllegalStateException("every JDK has HmacSHA256", e);
     }
@@ -169,9 +203,16 @@ public final class Tokens implements Authenticator {
     }
     try {
       SignedJWT parsed = SignedJWT.parse(token);
-      return parsed.verify(verifier) && isCanonical(parsed)
-          ? verdictOn(parsed.getJWTClaimsSet(), path)
-          : NOT_OURS;
+      Derived keys = keys();
+      // A ring has a few keys at most, so a token need not name its own.
+      for (Accepted each : keys.accepted()) {
+        if (each.verifier()
+                .verify(parsed.getHeader(), parsed.getSigningInput(), parsed.getSignature())
+            && isCanonical(parsed)) {
+          return verdictOn(parsed.getJWTClaimsSet(), path, each, keys.ring());
+        }
+      }
+      return NOT_OURS;
     } catch (ParseException | JOSEException | IllegalArgumentException _) {
       return NOT_OURS;
     }
@@ -181,6 +222,19 @@ public final class Tokens implements Authenticator {
   private static boolean isCanonical(SignedJWT token) {
     Base64URL signature = token.getSignature();
     return Base64URL.encode(signature.decode()).equals(signature);
+  }
+
+  private Verdict verdictOn(JWTClaimsSet claims, String path, Accepted signedBy, KeyRing ring)
+      throws ParseException {
+    Verdict verdict = verdictOn(claims, path);
+    if (verdict instanceof Pass pass) {
+      // The restore may have lost a revocation. A customer gets no words until an admin vouches.
+      if (signedBy.isForCustomers() && pass.role() != UserRole.WIRE) {
+        return NOT_OURS;
+      }
+      use.note(pass, !claims.getAudience().isEmpty(), signedBy.key(), ring, clock.instant());
+    }
+    return verdict;
   }
 
   private Verdict verdictOn(JWTClaimsSet claims, String path) throws ParseException {

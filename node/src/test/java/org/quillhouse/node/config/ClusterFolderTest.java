@@ -98,6 +98,7 @@ class ClusterFolderTest {
     Files.delete(dir.resolve("ca.key"));
 
     assertThatThrownBy(() -> addNode(dir, IN_FOLDER)).hasMessageContaining("ca.key does not exist");
+    assertThat(dir.resolve("nodes/n4")).as("half a folder, with the secret").doesNotExist();
   }
 
   @Test

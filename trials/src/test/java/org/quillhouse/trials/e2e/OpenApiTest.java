@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -129,6 +130,7 @@ class OpenApiTest {
         200);
     call("get /api/backup/lag", "", 200);
     call("get /api/backup/orders", "", 200);
+    call("get /api/cluster/keys", "", 200);
     call("post /api/purge/plan", Map.of("story", "verdict"), 409);
     call("post /api/purge", Map.of("story", "verdict", "audit", List.of()), 409);
     call("post /api/purge/progress", Map.of("story", "verdict"), 200);
@@ -235,6 +237,23 @@ class OpenApiTest {
     assertThat(matches("alert: (\\w+)", rules))
         .isNotEmpty()
         .isSubsetOf(matches("`(\\w+)`", manual));
+  }
+
+  @Test
+  void eachQueryOfTheDashboardNamesOnlyMetricsThatANodeHas() throws IOException {
+    List<String> queries =
+        JSON.readTree(Files.readString(Launcher.root().resolve("deploy/dashboard.json")))
+            .findValuesAsString("expr");
+    var known =
+        new ArrayList<>(matches("(?m)^(\\w+)[ {]", cluster.get(node, "/metrics").join().body()));
+    known.add("up");
+
+    assertThat(queries)
+        .isNotEmpty()
+        .allSatisfy(query ->
+            assertThat(matches("\\b(up|(?:quillhouse|process|jvm)_\\w+)\\b", query))
+                .isNotEmpty()
+                .isSubsetOf(known));
   }
 
   private JsonNode call(String operation, Object body, int status) {

@@ -14,11 +14,16 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Pem;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
@@ -75,7 +80,8 @@ final class TlsTest {
   @Test
   void anOperatorsOwnCertificatesWorkOnceEveryNodeTrustsThem() throws Exception {
     try (var cluster = hostsOfEachKind().init();
-        var elsewhere = hostsOfEachKind().init()) {
+        var elsewhere = hostsOfEachKind().init();
+        var runningCommand = new AdminClient(new ClusterFolder(cluster.dir()))) {
       Node n1 = cluster.node("n1");
       Node n3 = cluster.node("n3");
       copy(elsewhere.node("n1"), n1, "node.pem");
@@ -92,6 +98,11 @@ final class TlsTest {
         users.appendAndSave("ana", "source", "Confirmed.");
         eventually(() -> assertThat(cluster.log(n3)).content().contains("Hung up on"));
         assertThat(outside.metric(n1, "quillhouse_peers_reachable")).isEqualTo(1);
+        eventually(() -> assertThat(runningCommand.view(n1.url()).join()).isPresent());
+        assertThat(outside.metric(n1, "quillhouse_certificate_expiry_seconds"))
+            .isCloseTo(
+                (double) Instant.now().plus(Duration.ofDays(3650)).getEpochSecond(),
+                Offset.offset(3_600.0));
 
         cluster.kill(n3);
         assertThat(cluster.inspect(n3, "source")).isEmpty();

@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.KeyRing;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SnapshotRestores;
 import org.quillhouse.node.http.NodeClient;
@@ -20,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Keeps a member of ZooKeeper running in this node for as long as the roster says so, and restarts
-/// it when the list of hosts changes. Runs on a thread of its own; any thread may ask how it
-/// stands.
+/// it when the list of hosts or the ring of keys changes. Runs on a thread of its own; any thread
+/// may ask how it stands.
 ///
 /// Every start waits until the [RejoinPolicy] admits it. A member is wiped if its files are
 /// damaged, or if its epoch is ahead of the leader's, so that it could never join.
@@ -55,6 +57,7 @@ public final class ZooKeeperSupervisor implements Runnable {
   private volatile int connections;
   private volatile boolean copied;
   private volatile boolean serving;
+  private volatile @Nullable KeyRing ringOfMember;
   private String lastWarning = "";
 
   public ZooKeeperSupervisor(
@@ -83,6 +86,12 @@ public final class ZooKeeperSupervisor implements Runnable {
     return serving;
   }
 
+  /// Whether no member runs here with the passwords of an earlier ring.
+  public boolean followsRing() {
+    KeyRing started = ringOfMember;
+    return started == null || started.equals(config.secret().ring());
+  }
+
   /// To this node's member, as of a second ago.
   public int connections() {
     return connections;
@@ -103,6 +112,7 @@ public final class ZooKeeperSupervisor implements Runnable {
         zxidReport = reporting(Part.NONE, ZxidReport.LOST);
         connections = 0;
         serving = false;
+        ringOfMember = null;
         Thread.sleep(1_000);
         dueNanos = System.nanoTime();
       }
@@ -186,6 +196,7 @@ public final class ZooKeeperSupervisor implements Runnable {
 
   private Ending supervise(List<Member> zooKeeperHosts, long heldZxid)
       throws IOException, ConfigException, InterruptedException {
+    ringOfMember = config.secret().ring();
     try (var member = new ZooKeeperMember(config, zooKeeperHosts, folder.path())) {
       zxidReport =
           () ->
@@ -198,6 +209,10 @@ public final class ZooKeeperSupervisor implements Runnable {
       int aloneSeconds = 0;
       for (long seconds = 1; wantedHosts.get().equals(zooKeeperHosts); seconds++) {
         Thread.sleep(1_000);
+        if (!followsRing()) {
+          LOG.info("ZooKeeper starts again, with the new keys");
+          return Ending.START_AGAIN;
+        }
         Exception failure = member.failure();
         if (failure != null) {
           warnOnce(failure);

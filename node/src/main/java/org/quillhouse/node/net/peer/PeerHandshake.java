@@ -7,16 +7,20 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.quillhouse.node.config.ClusterSecret;
+import org.quillhouse.node.config.KeyRing;
 
-/// How two nodes prove to each other that they know the cluster's secret, with or without TLS:
+/// How two nodes prove to each other that they have a key of the cluster's ring, with or without
+/// TLS:
 ///
 /// ```
-/// caller:   greeting, the caller's nonce
+/// caller:   greeting, the caller's nonce, which begins with the id of the key that it signs with
 /// listener: the listener's nonce, the listener's proof
 /// caller:   the caller's proof
 /// ```
@@ -36,22 +40,35 @@ final class PeerHandshake extends ByteToMessageDecoder {
   }
 
   private final Side side;
-  private final byte[] key;
+  private final ClusterSecret secret;
+  private final String clusterId;
   private final String listenerUrl;
   private final Runnable whenProven;
   private final byte[] ownNonce = new byte[NONCE_BYTES];
   private byte[] otherNonce = {};
+  private KeyRing.Key key;
 
-  PeerHandshake(Side side, byte[] key, String listenerUrl, Runnable whenProven) {
+  PeerHandshake(
+      Side side, ClusterSecret secret, String clusterId, String listenerUrl, Runnable whenProven) {
     this.side = side;
-    this.key = key;
+    this.secret = secret;
+    this.clusterId = clusterId;
+    key = secret.ring().signing();
     this.listenerUrl = listenerUrl;
     this.whenProven = whenProven;
     RANDOM.nextBytes(ownNonce);
+    if (side == Side.CALLER) {
+      ByteBuffer.wrap(ownNonce).put(HexFormat.of().parseHex(key.id()));
+    }
   }
 
-  static byte[] keyOf(ClusterSecret secret, String clusterId) {
-    return secret.keyFor("nodes of " + clusterId);
+  boolean isOfCaller() {
+    return side == Side.CALLER;
+  }
+
+  /// The key of both proofs. Until a listener has been greeted, it is the one that signs.
+  KeyRing.Key key() {
+    return key;
   }
 
   @Override
@@ -77,6 +94,13 @@ final class PeerHandshake extends ByteToMessageDecoder {
           throw refuse(in, "it did not greet as a Quillhouse node of this version");
         }
         otherNonce = take(in, NONCE_BYTES);
+        String named = HexFormat.of().formatHex(otherNonce);
+        KeyRing ring = secret.ring();
+        key =
+            ring.keys().stream()
+                .filter(it -> named.startsWith(it.id()))
+                .findAny()
+                .orElse(ring.signing());
         context.writeAndFlush(Unpooled.wrappedBuffer(ownNonce, proofOf(Side.LISTENER)));
       }
     } else if (in.isReadable(PROOF_BYTES)) {
@@ -87,7 +111,8 @@ final class PeerHandshake extends ByteToMessageDecoder {
 
   private void check(ByteBuf in, Side other) {
     if (!MessageDigest.isEqual(take(in, PROOF_BYTES), proofOf(other))) {
-      throw refuse(in, "it is not of this cluster, or knows the listener by another URL");
+      throw refuse(
+          in, "it is not of this cluster, has other keys, or knows the listener by another URL");
     }
   }
 
@@ -95,7 +120,10 @@ final class PeerHandshake extends ByteToMessageDecoder {
     byte[] proversNonce = prover == side ? ownNonce : otherNonce;
     byte[] checkersNonce = prover == side ? otherNonce : ownNonce;
     return ClusterSecret.hmac(
-        key, proversNonce, checkersNonce, (prover + " " + listenerUrl).getBytes(UTF_8));
+        key.forPurpose("nodes of " + clusterId),
+        proversNonce,
+        checkersNonce,
+        (prover + " " + listenerUrl).getBytes(UTF_8));
   }
 
   private void finish(ChannelHandlerContext context) {

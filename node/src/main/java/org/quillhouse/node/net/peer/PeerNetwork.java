@@ -10,13 +10,17 @@ import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.KeyRing;
 import org.quillhouse.node.config.NodeAddress;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.net.CoreLoop;
@@ -47,13 +51,14 @@ public final class PeerNetwork implements Network {
   private final NodeConfig config;
   private final @Nullable Tls tls;
   private final DropCounters drops;
-  private final byte[] key;
+
   private final HostResolver hostResolver;
   private final Gossip gossip = new Gossip();
   private final UnauthenticatedPool<PeerConnection> unproven =
       new UnauthenticatedPool<>(
           UnauthenticatedPool.MAX_PEERS, peer -> peer.drop(DropReason.CROWDED));
   private final Set<PeerConnection> open = new HashSet<>();
+  private final Map<PeerConnection, PeerHandshake> handshakes = new HashMap<>();
   private @Nullable EventLoop bulkLoop;
   private long nextWarningMillis;
   private boolean sweeping;
@@ -63,7 +68,7 @@ public final class PeerNetwork implements Network {
     this.config = config;
     this.tls = tls;
     this.drops = drops;
-    this.key = PeerHandshake.keyOf(config.secret(), config.clusterId());
+
     this.hostResolver = new HostResolver(core);
   }
 
@@ -83,6 +88,24 @@ public final class PeerNetwork implements Network {
   public void post(byte[] gossipMessage) {
     gossip.set(gossipMessage);
     open.stream().filter(PeerConnection::isEstablished).toList().forEach(gossip::tell);
+  }
+
+  /// Ends every link whose key has left the ring, and one of its own calls whose key no longer
+  /// signs. Call it now and then, so that links are dialled anew one by one, and not all at the
+  /// drop.
+  ///
+  /// @return whether no link has a key that has left the ring
+  public boolean followRing() {
+    KeyRing ring = config.secret().ring();
+    var dropped = new ArrayList<>(handshakes.entrySet());
+    dropped.removeIf(it -> ring.keys().contains(it.getValue().key()));
+    dropped.stream().map(Map.Entry::getKey).toList().forEach(PeerConnection::hangUp);
+    handshakes.entrySet().stream()
+        .filter(it -> it.getValue().isOfCaller() && !it.getValue().key().equals(ring.signing()))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .ifPresent(PeerConnection::hangUp);
+    return dropped.isEmpty();
   }
 
   /// What waits to go to other nodes.
@@ -111,7 +134,11 @@ public final class PeerNetwork implements Network {
     if (tls != null) {
       socket.pipeline().addLast(tls.toNode(address));
     }
-    register(peer, new PeerHandshake(PeerHandshake.Side.CALLER, key, url, peer::onProven), url);
+    register(
+        peer,
+        new PeerHandshake(
+            PeerHandshake.Side.CALLER, config.secret(), config.clusterId(), url, peer::onProven),
+        url);
     hostResolver.resolve(address, host -> connect(peer, url, host, address.peerPort()));
     return peer;
   }
@@ -161,7 +188,12 @@ public final class PeerNetwork implements Network {
     watchHandshake(socket, who);
     register(
         peer,
-        new PeerHandshake(PeerHandshake.Side.LISTENER, key, config.self().url(), whenProven),
+        new PeerHandshake(
+            PeerHandshake.Side.LISTENER,
+            config.secret(),
+            config.clusterId(),
+            config.self().url(),
+            whenProven),
         who);
     if (!sweeping) {
       sweeping = true;
@@ -199,10 +231,12 @@ public final class PeerNetwork implements Network {
     Transport.tune(socket, MAX_READ_BYTES, READS_IN_A_ROW);
     socket.pipeline().addLast(handshake, peer.newDecoder(cause -> onError(who, cause)));
     open.add(peer);
+    handshakes.put(peer, handshake);
     socket
         .closeFuture()
         .addListener(_ -> {
           open.remove(peer);
+          handshakes.remove(peer);
           unproven.remove(peer);
         });
     core.eventLoop().register(socket);

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Clock;
@@ -79,7 +80,7 @@ public final class NodeContext {
     this.shards = shards;
     this.hasAccessLease = hasAccessLease;
     this.signer = new ReceiptSigner(receiptKeys.getFirst());
-    receiptKeys.forEach(key -> signersByIssuer.put(key.issuer(), new ReceiptSigner(key)));
+    setReceiptKeys(receiptKeys);
     this.realClock = realClock;
     this.freshness = new Freshness(realClock);
     this.jointStart = new JointStart(realClock);
@@ -278,6 +279,18 @@ public final class NodeContext {
   /// See [Disk#write]. Only the group commit calls it.
   public void write(List<Disk.Change> changes, Runnable whenDurable) {
     disk.write(changes, unlessFailed(whenDurable));
+  }
+
+  /// @param keys as in [NodeSettings#receiptKeys]
+  public void setReceiptKeys(List<ReceiptKey> keys) {
+    signersByIssuer.clear();
+    signersByIssuer.put(keys.getFirst().issuer(), signer);
+    keys.stream()
+        .collect(Collectors.groupingBy(ReceiptKey::issuer))
+        .forEach((issuer, own) ->
+            signersByIssuer
+                .computeIfAbsent(issuer, _ -> new ReceiptSigner(own.getFirst()))
+                .setKeys(own));
   }
 
   private <T> Consumer<T> pending(Consumer<T> then) {

@@ -11,7 +11,7 @@ import org.quillhouse.sync.quota.Limit;
 ///
 /// @param founders the nodes given to `init`, from which the first placement follows
 /// @param members whom to dial until the disk or the cluster says otherwise
-/// @param receiptKeys this cluster's, and then those of the clusters that it was restored from
+/// @param receiptKeys the one that signs, and then all others that are honoured
 /// @param heapBytes all the memory that the node has
 /// @param limits those that differ from their defaults
 /// @param largeAudience from this many readers, a story's broadcasts are batched

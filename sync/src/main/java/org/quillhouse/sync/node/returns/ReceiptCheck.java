@@ -151,6 +151,6 @@ final class ReceiptCheck {
   private boolean isTrue(Claim claim) {
     Receipt receipt = claim.receipt;
     return claim.summedSteps == receipt.count()
-        && claim.signer.tag(story, receipt.author(), receipt.count(), claim.sum) == receipt.tag();
+        && claim.signer.hasIssued(receipt, story, claim.sum);
   }
 }
