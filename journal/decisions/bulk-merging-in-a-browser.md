@@ -1,6 +1,7 @@
 # Bulk merging in a browser
 
 **We built a bulk merge and undid it.** It showed fifty backlogs in about 18 s, where they take over 90, but a click during its standstill could replace the wrong figure.
+[A later design](merging-in-a-worker.md) has taken its place.
 
 In [that code](bulk-merging-in-a-browser.patch), a page that has fallen behind, and whose user is not typing, adds up to 200,000 edits to its history. It places them in the order of the text, and tells the editor one difference.
 

@@ -4,6 +4,7 @@
  *
  *     open URL        milliseconds until the text is up to date, painted and ready for a key
  *     type KEYS SEED  for each key, the milliseconds from when it was due to the frame that has it
+ *     merge KEYS SEED the same, and the milliseconds until the page showed 99% of the words that came meanwhile
  *     text            the story, once the page says that it is saved
  *
  * What the page logs goes to stderr. Some of Playwright's calls wait for ever on a page that hangs,
@@ -22,12 +23,14 @@ const SENTENCE = "the count goes on in the north ";
 interface Probe {
   openedMillis?: number;
   keyToPaintMillis: number[];
+  /** Each figure that the page has given for the story's words. */
+  wordCounts: { epochMillis: number; words: number }[];
 }
 declare const probe: Probe;
 
 /** Runs in the page, before the page's own script. */
 function installProbe(): void {
-  const probe: Probe = { keyToPaintMillis: [] };
+  const probe: Probe = { keyToPaintMillis: [], wordCounts: [] };
   Object.assign(window, { probe });
   // A task posted from an animation frame runs once that frame has been laid out and painted.
   const afterPaint = (then: () => void) =>
@@ -95,6 +98,28 @@ async function type(page: Page, keys: number, seed: number): Promise<object> {
   return { millis, lateMillis, words, people };
 }
 
+/** Colleagues go on typing, so the whole of a backlog cannot be told from the count of words. */
+async function merge(page: Page, keys: number, seed: number): Promise<object> {
+  const beganMillis = Date.now();
+  await page.getByRole("contentinfo").evaluate((footer) => {
+    const note = () => {
+      const words = Number(/\d+/.exec(footer.textContent.replaceAll(",", ""))?.[0]);
+      probe.wordCounts.push({ epochMillis: Date.now(), words });
+    };
+    note();
+    new MutationObserver(note).observe(footer, {
+      subtree: true,
+      childList: true,
+      characterData: true,
+    });
+  });
+  const typed = await type(page, keys, seed);
+  const counts = await page.evaluate(() => probe.wordCounts);
+  const [first = 0, last = 0] = [counts[0]?.words, counts.at(-1)?.words];
+  const shown = counts.find(({ words }) => words - first >= 0.99 * (last - first));
+  return { ...typed, shownMillis: (shown?.epochMillis ?? Infinity) - beganMillis };
+}
+
 async function figureIn(text: Promise<string | null>): Promise<number> {
   return Number(/\d+/.exec(String(await text).replaceAll(",", ""))?.[0]);
 }
@@ -120,6 +145,7 @@ async function serveCommands(browser: BrowserContext): Promise<void> {
     const actions: Record<string, () => Promise<object>> = {
       open: () => open(page, first),
       type: () => type(page, Number(first), Number(second)),
+      merge: () => merge(page, Number(first), Number(second)),
       text: () => savedText(page),
     };
     console.log(JSON.stringify(await actions[String(action)]?.()));

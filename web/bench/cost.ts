@@ -33,6 +33,7 @@ function work(batches: Uint8Array[]): Replica {
   window.splice(0, 0, "x");
   replica.history.lostFields();
   new Timeline({
+    replica,
     fieldChanges: () => replica.fieldChanges(),
     section: (name) => ({
       length: replica.lengthOf(name),

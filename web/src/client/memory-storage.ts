@@ -1,7 +1,7 @@
 import type { ClusterIdentity, Member } from "../laptop/protocol/reply";
 import type { LogHeader, Revision, SpareKeys, Storage } from "../laptop/store/storage";
 
-/** Storage that lasts as long as the process. Edits outlive an outage, but not a crash. */
+/** Storage that lasts as long as the process. Edits outlive an outage, but not a crash. A saved story goes once it is closed. */
 export class MemoryStorage implements Storage {
   readonly #logs = new Map<string, Pick<Revision, "header" | "entries">>();
 
@@ -31,6 +31,10 @@ export class MemoryStorage implements Storage {
     }
     this.#logs.set(story, { header: structuredClone(revision.header), entries });
     return revision.header;
+  }
+
+  release(story: string): void {
+    if (this.#logs.get(story)?.header.unsaved === 0) this.#logs.delete(story);
   }
 
   async headers(which: "all" | "unsaved"): Promise<LogHeader[]> {

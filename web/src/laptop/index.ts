@@ -63,8 +63,10 @@ export {
 export { type Network, webSockets } from "./connection/network";
 export { GIVEN_UP, HALF_TYPED, isShortened } from "./embargo";
 export { EMBARGO_TIME_RULE, timeIn } from "./embargo-time";
+export type { Arrived } from "./incoming-edits";
 export { LANGUAGE_RULE, mayBeLanguage } from "./language";
 export { Laptop, type LaptopOptions } from "./laptop";
+export { mergeInWorker } from "./merger";
 export type { Person } from "./presence";
 export { isRemake, Remakes } from "./remakes";
 export { parseId, spellId } from "./spelled-id";

@@ -1,4 +1,5 @@
 import type { ConnectionContext } from "./connection/node-connection";
+import type { StartMerger } from "./merger";
 import type { KnownClusters } from "./store/known-clusters";
 import type { Storage } from "./store/storage";
 
@@ -10,4 +11,5 @@ export interface LaptopContext extends ConnectionContext {
   readonly issuer: () => string;
   readonly knownClusters: KnownClusters;
   readonly storage: Storage;
+  readonly startMerger: StartMerger;
 }

@@ -9,6 +9,7 @@ import type { AuthorInUse } from "./current-author";
 import type { LaptopContext } from "./laptop-context";
 import { Listeners } from "./listeners";
 import { LocalStory, type LocalStoryOwner } from "./local-story";
+import { mergeInThisThread, type StartMerger } from "./merger";
 import { EDITOR_TOO_OLD, Protocol } from "./protocol/protocol";
 import type { ClusterIdentity, Member, Role } from "./protocol/reply";
 import { IndexedDbStorage } from "./store/indexed-db-storage";
@@ -45,6 +46,8 @@ export interface LaptopOptions {
   /** By default the global `WebSocket`. */
   network?: Network;
   clock?: Clock;
+  /** Where backlogs are merged. By default in this thread. */
+  startMerger?: StartMerger;
 }
 
 /**
@@ -80,7 +83,14 @@ export class Laptop {
   #rememberedMembers = "";
   #isStopped = false;
 
-  private constructor({ token, servers, storage, network, clock = systemClock }: LaptopOptions) {
+  private constructor({
+    token,
+    servers,
+    storage,
+    network,
+    clock = systemClock,
+    startMerger = mergeInThisThread,
+  }: LaptopOptions) {
     if (servers.length === 0) throw new RangeError("a laptop needs a server");
     const { user, role } = claimsOf(token);
     this.user = user;
@@ -95,6 +105,7 @@ export class Laptop {
       clock: new BackgroundClock(clock),
       network: network ?? browserNetwork(webSockets(WebSocket, ownPath), clock),
       storage,
+      startMerger,
       random: Math.random,
     };
     this.#sweeping = new CoalescingTimer(this.#context.clock, () => this.#sweep(SWEEP_MILLIS));
@@ -315,6 +326,8 @@ export class Laptop {
     if (authorInUse) this.#closedAuthors.set(localStory.story, authorInUse);
     const closing = localStory.close().then(() => {
       this.#closing.delete(closing);
+      if (!this.#localStories.has(localStory.story))
+        this.#context.storage.release?.(localStory.story);
       // No later write would clear its failure.
       if (localStory.unsavedEdits.unstored === 0 && !this.#localStories.has(localStory.story))
         this.#storageFailures.delete(localStory.story);

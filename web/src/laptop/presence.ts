@@ -109,7 +109,7 @@ export class PresenceTracker {
     this.listeners.tell();
   }
 
-  onTyping(edits: readonly Edit[]): void {
+  onTyping(edits: readonly Pick<Edit, "author">[]): void {
     const now = this.#clock.epochMillis();
     for (const { author } of edits) {
       this.#editedAtMillis.set(author, now);

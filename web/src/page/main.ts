@@ -1,4 +1,4 @@
-import { Laptop } from "../laptop";
+import { Laptop, mergeInWorker } from "../laptop";
 import { claimsOf, isForFeed } from "../laptop/token";
 import { findNodesWith } from "./api";
 import { showCluster } from "./cluster/cluster-page";
@@ -48,7 +48,10 @@ async function start(): Promise<void> {
   if (location.pathname === "/cluster") return showCluster(token);
   if (id === undefined && !/^\/(stories\/?)?$/.test(location.pathname)) return showBadAddress();
   claimAddress(claimsOf(token).user);
-  const laptop = await Laptop.start({ token, servers: [location.origin] });
+  const startMerger = mergeInWorker(
+    () => new Worker(new URL("../laptop/merge-worker.ts", import.meta.url), { type: "module" }),
+  );
+  const laptop = await Laptop.start({ token, servers: [location.origin], startMerger });
   running = laptop;
   findNodesWith(() => laptop.nodeUrls);
   onNewToken((renewed) => renew(laptop, renewed));

@@ -1,4 +1,4 @@
-import type { Author, Edit, Step, Story } from "../laptop";
+import type { Arrived, Author, Step, Story } from "../laptop";
 
 /**
  * A user who is about to change a word is assumed not to notice a colleague's change for this long.
@@ -38,13 +38,17 @@ export class RecentArrivals {
     return firsts;
   }
 
-  #note(edits: readonly Edit[]): void {
+  #note(edits: readonly Arrived[]): void {
     const millis = performance.now();
-    for (const { author, number } of edits) {
+    for (const { kind, author, number } of edits) {
       const arrivals = this.#arrivals.get(author) ?? [];
       if (arrivals.at(-1)?.millis === millis) continue;
       const recent = arrivals.filter((each) => millis - each.millis < TOO_SOON_MILLIS);
-      this.#arrivals.set(author, [...recent, { step: number, millis }]);
+      const arrival = { step: number, millis };
+      this.#arrivals.set(author, [...recent, arrival]);
+      // The editor has yet to draw a bulk merge, which may take much of the time that is given for reading it.
+      if (kind === "many")
+        queueMicrotask(() => Object.assign(arrival, { millis: performance.now() }));
     }
   }
 }

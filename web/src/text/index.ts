@@ -1,7 +1,10 @@
 /** The CRDT: the twin of the Java module `text`, with the same rules and the same bytes. */
 
+export { type Adoption, adoptMerged, type ManySteps } from "./bulk/adoption";
+export { type BadBatch, type BatchOutline, BulkMerge, type Merged } from "./bulk/bulk-merge";
+export type { Range } from "./bulk/difference";
 export { AuthorTable } from "./codec/author-table";
-export { decodeBatch, decodeRows, encodeBatch, isPacked, packBatch } from "./codec/batch";
+export { countOf, decodeBatch, decodeRows, encodeBatch, isPacked, packBatch } from "./codec/batch";
 export { ByteReader } from "./codec/byte-reader";
 export { ByteWriter } from "./codec/byte-writer";
 export { Author, compareAuthors } from "./edit/author";
@@ -39,4 +42,10 @@ export { covers, raise, type Version, versionWithin, writeVersion } from "./hist
 export type { AttributedText, Deed, Step } from "./order/attributed-text";
 export type { Horizon, Way } from "./order/piece-walk";
 export type { Change, SectionChange } from "./order/text-order";
-export { type Caret, type FieldChange, Replica, type SectionRange } from "./replica";
+export {
+  type Caret,
+  type FieldChange,
+  Replica,
+  type ReplicaImage,
+  type SectionRange,
+} from "./replica";

@@ -1,7 +1,18 @@
 import { expect, test } from "vitest";
 import { UploadTurns } from "../../src/laptop/connection/upload-turns";
-import { Author, ByteWriter, encodeBatch, packBatch, Replica } from "../../src/text";
-import { knownBug } from "../known-bug";
+import { mergeInThisThread, type StartMerger } from "../../src/laptop/merger";
+import { readReceipts } from "../../src/laptop/protocol/receipt";
+import type { Notices } from "../../src/page/notices";
+import { reportLargeDeletes } from "../../src/page/review/large-deletes";
+import {
+  Author,
+  ByteReader,
+  ByteWriter,
+  type Change,
+  encodeBatch,
+  packBatch,
+  Replica,
+} from "../../src/text";
 import { LaptopFixture } from "./support/laptop-fixture";
 import { Machine } from "./support/machine";
 
@@ -9,18 +20,41 @@ const [LIVE, EDITS] = [6, 7];
 const REPORTER = Author.of("ben", "1".repeat(16));
 const TYPIST = Author.of("cy", "2".repeat(16));
 
-async function liveStory() {
-  const fixture = new LaptopFixture();
-  const { story } = await (await fixture.tab(new Machine(undefined, "a1"))).open("budget");
+/** @param merging if "held", each bulk merge ends only when the test says how */
+async function liveStory(merging?: "held") {
+  const [machine, fixture] = [new Machine(undefined, "a1"), new LaptopFixture()];
+  const mergers: { release(): void; fail(): void }[] = [];
+  const held: StartMerger = (base, onDone) => {
+    const merger = mergeInThisThread(base, onDone);
+    const finish = () => mergers.push({ release: merger.finish, fail: () => onDone("failed") });
+    return { ...merger, finish };
+  };
+  const editor = await (await fixture.tab(machine, merging && { startMerger: held })).open(
+    "budget",
+  );
+  const { story } = editor;
   const node = fixture.last;
   node.welcome();
   node.say(LIVE, 1, 0);
   fixture.pass(10);
-  const stream = (batch: Uint8Array) =>
+  const stream = (batch: Uint8Array, ...tags: string[]) =>
     node.laptop.onMessage(
-      new ByteWriter().writeByte(EDITS).writeByte(1).writeBytes(batch).toBytes(),
+      tags
+        .reduce(
+          (out, tag) => out.writeLong(tag),
+          new ByteWriter().writeByte(EDITS).writeByte(1).writeBytes(batch),
+        )
+        .toBytes(),
     );
-  return { fixture, story, stream };
+  return { machine, fixture, editor, story, stream, mergers };
+}
+
+/** Pages of a thousand keys, none of which goes on from the last. */
+function backlog(pages: number): Uint8Array[] {
+  const reporters = new Replica();
+  return Array.from({ length: pages }, () =>
+    packBatch(Array.from({ length: 1_000 }, () => reporters.insert(REPORTER, 0, "x", 0))),
+  );
 }
 
 /** Three pages of a backlog come, and then a key. How long is the text when the key shows? */
@@ -48,24 +82,148 @@ test("one that was typed into the backlog waits for it", async () => {
 });
 
 // Five seconds have 300 frames, so a tenth of fifty backlogs may take 30.
-knownBug(
-  "a crowd's backlogs reach the editor in few enough steps to show within five seconds",
-  /updates of the editor/,
-  async () => {
-    const { fixture, story, stream } = await liveStory();
-    let updates = 0;
-    story.onChange(() => updates++);
-    const reporters = new Replica();
+test("a crowd's backlogs reach the editor in few enough steps to show within five seconds", async () => {
+  const { fixture, story, stream } = await liveStory();
+  let updates = 0;
+  story.onChange(() => updates++);
 
-    for (let page = 0; page < 200; page++)
-      stream(packBatch(Array.from({ length: 1_000 }, () => reporters.insert(REPORTER, 0, "x", 0))));
-    fixture.pass(5_000);
+  for (const page of backlog(200)) stream(page);
+  fixture.pass(5_000);
 
-    expect(story.length).toBe(200_000);
-    expect(updates, "updates of the editor").toBeLessThanOrEqual(30);
-  },
-  120_000,
-);
+  expect(story.length).toBe(200_000);
+  expect(updates, "updates of the editor").toBeLessThanOrEqual(30);
+});
+
+test("keys that are typed here and elsewhere during a bulk merge show at once, and are kept by it and by storage", async () => {
+  const { machine, fixture, editor, story, stream, mergers } = await liveStory("held");
+  for (const page of backlog(5)) stream(page);
+  fixture.pass(300);
+
+  editor.type("mine");
+  stream(encodeBatch([new Replica().insert(TYPIST, 0, "k", 0)]));
+  fixture.pass(60);
+  expect(editor.shown).toBe("minek");
+  mergers[0]?.release();
+  fixture.pass(10);
+
+  expect(editor.shown).toBe(`mine${"x".repeat(5_000)}k`);
+  expect(await story.store()).toBe(true);
+  expect((await (await machine.offlineTab()).open("budget")).shown).toBe(editor.shown);
+});
+
+test("the receipt of a bulk merge's last page is stored with the pages", async () => {
+  const { machine, fixture, story, stream } = await liveStory();
+
+  for (const [index, page] of backlog(5).entries()) stream(page, String(index).repeat(16));
+  fixture.pass(1_000);
+  await story.store();
+
+  const { batches } = await (await machine.offlineTab()).storage.read("budget", 0);
+  expect(batches.slice(0, 5)).toEqual(backlog(5));
+  const receipts = readReceipts(new ByteReader((batches[5] as Uint8Array).subarray(1)));
+  expect(receipts).toMatchObject([{ author: REPORTER, count: 5_000, tag: "4".repeat(16) }]);
+});
+
+test("a bulk merge waits for an input method, and is shown once that has ended", async () => {
+  const { fixture, editor, story, stream } = await liveStory();
+  let isComposing = true;
+  story.guard({ isActive: () => isComposing, wouldDisturb: () => true });
+
+  for (const page of backlog(5)) stream(page);
+  fixture.pass(1_000);
+  expect(editor.shown).toBe("");
+  isComposing = false;
+  fixture.pass(60);
+
+  expect(editor.shown).toHaveLength(5_000);
+});
+
+test("the pages before a damaged one are merged, and the tab then leaves that node", async () => {
+  const { fixture, editor, stream } = await liveStory();
+  const node = fixture.last;
+  const pages = backlog(10);
+  pages[6] = (pages[6] as Uint8Array).subarray(0, -3);
+
+  for (const page of pages) stream(page);
+  fixture.pass(1_000);
+
+  expect(editor.shown).toHaveLength(6_000);
+  expect(node.isClosed).toBe(true);
+});
+
+test("if a merge's worker fails, the tab applies its pages itself", async () => {
+  const { fixture, editor, stream, mergers } = await liveStory("held");
+  for (const page of backlog(5)) stream(page);
+  fixture.pass(300);
+
+  mergers[0]?.fail();
+  fixture.pass(1_000);
+
+  expect([editor.shown.length, mergers.length]).toEqual([5_000, 1]);
+});
+
+test("a bulk merge that has a clone's steps under this tab's unsaved ids is dropped, and both writers' words are kept", async () => {
+  const { fixture, editor, story, stream } = await liveStory();
+  editor.type("mine");
+  const [author] = story.replica.history.authorsOf("ana") as [Author];
+  const clones = new Replica();
+  const fork = packBatch([clones.insert(author, 0, "the clone's longer words", 0)]);
+
+  for (const page of [...backlog(5), fork]) stream(page);
+  fixture.pass(1_000);
+
+  expect(editor.shown).toBe("mine");
+  await expect.poll(() => story.rebaseCount).toBe(1);
+  expect([editor.shown, story.count(author)]).toEqual(["mine", 0]);
+});
+
+test("no joined change of a bulk merge touches what this tab has typed or deleted", async () => {
+  const { fixture, editor, story, stream } = await liveStory();
+  const reporters = new Replica();
+  stream(encodeBatch([reporters.insert(REPORTER, 0, "o".repeat(6_000), 0)]));
+  fixture.pass(100);
+  editor.delete(4_000, 4_001);
+  editor.type("mine", 2_000);
+  story.joinChangesOutside(() => []);
+  const changes: Change[] = [];
+  story.onChange((all) => changes.push(...all));
+
+  for (const page of [5, 4, 3, 2, 1, 0]) {
+    const places = Array.from({ length: 1_000 }, (_, index) => 1_000 * page + 999 - index);
+    stream(packBatch(places.map((at) => reporters.insert(REPORTER, at, "x", 0))));
+  }
+  fixture.pass(1_000);
+
+  expect(editor.shown).toBe(story.text());
+  expect(changes.length).toBeLessThan(10);
+  expect(changes.filter(({ inserted }) => inserted.includes("m"))).toEqual([]);
+  expect(changes.filter(({ inserted }) => inserted.includes("xx"))).toMatchObject([{ deleted: 0 }]);
+});
+
+test("a bulk merge's wipe is put down to whoever took the words that were shown, and its joined changes to nobody", async () => {
+  const { fixture, story, stream } = await liveStory();
+  const [titles, reporters] = [[] as string[], new Replica()];
+  const notices = { set: (_: string, { title }: { title: string }) => titles.push(title) };
+  reportLargeDeletes("ana", story, notices as unknown as Notices, () => {});
+  story.joinChangesOutside(() => []);
+  stream(encodeBatch([reporters.insert(REPORTER, 0, "o".repeat(5_000), 0)]));
+  fixture.pass(100);
+  const scattered = (start: number) =>
+    packBatch(
+      Array.from({ length: 5_000 }, (_, at) => reporters.insert(REPORTER, start + 2 * at, "x", 0)),
+    );
+
+  stream(scattered(0));
+  fixture.pass(1_000);
+  expect([story.length, titles]).toEqual([10_000, []]);
+  stream(scattered(1));
+  const draft = reporters.insert(REPORTER, 0, "d".repeat(20_000), 0);
+  stream(packBatch([draft, ...reporters.delete(REPORTER, 0, 20_000, 0)]));
+  for (let cut = 0; cut < 12; cut++) stream(packBatch(reporters.delete(TYPIST, 0, 1_000, 0)));
+  fixture.pass(1_000);
+
+  expect([story.length, titles]).toEqual([3_000, ["cy deleted most of the story:"]]);
+});
 
 test("a ninth large paste waits until one of eight ends, unless its story has closed", () => {
   const turns = new UploadTurns();

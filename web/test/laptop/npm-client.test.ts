@@ -2,6 +2,10 @@ import { readFileSync } from "node:fs";
 import { expect, test, vi } from "vitest";
 import type { Field, Story } from "../../src/client/api";
 import { Client } from "../../src/client/client";
+import { MemoryStorage } from "../../src/client/memory-storage";
+import { ReplyTag } from "../../src/laptop/protocol/reply";
+import { ByteWriter } from "../../src/text";
+import { LaptopFixture } from "./support/laptop-fixture";
 import { Line, Machine, unsignedToken } from "./support/machine";
 
 const until = (check: () => unknown) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
@@ -258,4 +262,32 @@ test("a headline or a note that could not be signed off is refused, and changes 
   expect(() => note.insert(0, "x")).toThrow("4,000");
 
   expect([headline.text(), note.text()]).toEqual(["", longest]);
+});
+
+test("in Node.js a closed story leaves memory once it is saved, and not before, and is then typed in under a new author", async () => {
+  const [fixture, storage] = [new LaptopFixture(), new MemoryStorage()];
+  const { laptop } = await fixture.tab(new Machine(undefined, "a1"), { storage });
+  const story = await laptop.open("budget");
+  fixture.last.welcome();
+  fixture.last.say(ReplyTag.LIVE, 1, 0);
+  story.insert(0, "Held");
+  const [author] = story.replica.history.authorsOf("ana");
+  await story.store();
+
+  story.close();
+  fixture.pass(2);
+  await story.store();
+  expect(await storage.headers("all")).toMatchObject([{ unsaved: 4 }]);
+  const saved = new ByteWriter().writeByte(ReplyTag.SAVED).writeVarint(1).writeVarint(1);
+  fixture.last.say(
+    ...saved
+      .writeLong(author?.nonce ?? "")
+      .writeVarint(4)
+      .toBytes(),
+  );
+
+  await until(async () => expect(await storage.headers("all")).toEqual([]));
+  const again = await laptop.open("budget");
+  again.insert(0, "New");
+  expect(again.replica.history.authorsOf("ana")).not.toContain(author);
 });

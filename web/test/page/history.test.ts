@@ -39,6 +39,7 @@ function written(turns: { at: number; cut: number; text: string }[]) {
 
 function storyOf(replica: Replica) {
   return {
+    replica,
     section: (name: Section) => ({
       length: replica.lengthOf(name),
       stretches: (from: number, to: number) => replica.stretches(from, to, name),

@@ -11,7 +11,7 @@ import {
 } from "../../src/text";
 import { deleteEdit, insertEdit } from "../../src/text/edit/edit";
 import { id, idRange } from "../../src/text/edit/id";
-import { MAX_DELETIONS } from "../../src/text/order/piece";
+import { MAX_DELETIONS } from "../../src/text/order/nodes";
 import { NaiveText } from "./support/naive-text";
 
 const MALLORY = author("mallory", 1);

@@ -159,5 +159,7 @@ export interface Storage {
   /** Those that have been reached. */
   clusters(): Promise<ClusterIdentity[]>;
   rememberCluster(cluster: ClusterIdentity): Promise<void>;
+  /** Hears that this laptop has closed a story. Storage in memory then drops its log, if all of that is saved. */
+  release?(story: string): void;
   close(): void;
 }

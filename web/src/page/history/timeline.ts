@@ -18,7 +18,7 @@ const LONGEST_MILLIS = 180_000;
 /** A burst that deletes this much begins a revision, so that what it deleted can be seen whole. */
 const LARGE_CUT = 20;
 
-export interface Source extends Pick<Story, "fieldChanges"> {
+export interface Source extends Pick<Story, "fieldChanges" | "replica"> {
   section(name: Section): Pick<Story, "length" | "stretches">;
 }
 
@@ -73,6 +73,8 @@ function isShown({ born, died }: Lifetime, index: number, withCuts: boolean): bo
 export class Timeline {
   readonly revisions: Revision[] = [];
   readonly #lifetimes: Lifetime[];
+  /** They number those bursts. The story's own may be replaced, by a bulk merge or a rebase. */
+  readonly #logs: Story["replica"]["history"]["logs"];
   readonly #revisionOfBurst = new Map<number, number>();
 
   constructor(story: Source, suggesters: ReadonlyMap<number, string> = new Map()) {
@@ -82,6 +84,7 @@ export class Timeline {
         .stretches(0, part.length)
         .map((stretch) => ({ section, stretch, text: stretch.text }));
     });
+    this.#logs = story.replica.history.logs;
     const fieldChanges = story
       .fieldChanges()
       .filter(
@@ -158,7 +161,11 @@ export class Timeline {
       .sort((a, b) => a.stretch.typed.step - b.stretch.typed.step);
     const byAuthor = groupBy(places, ({ stretch }) => stretch.typed.author);
     return {
-      has: ({ burst }) => (this.#revisionOfBurst.get(burst) ?? Infinity) <= index,
+      has: ({ author, step }) => {
+        const log = this.#logs.find(author);
+        const revision = log && step < log.count && this.#revisionOfBurst.get(log.burstOf(step));
+        return typeof revision === "number" && revision <= index;
+      },
       rangeOf({ author, number }) {
         const own = byAuthor.get(author) ?? [];
         const place = own[firstWhere(own, ({ stretch }) => stretch.typed.step > number) - 1];

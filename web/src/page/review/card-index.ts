@@ -102,8 +102,10 @@ export class CardIndex {
   }
 }
 
-function drain<T>(set: Set<T>): T[] {
-  const all = [...set];
-  set.clear();
-  return all;
+/** Each stays in the set until it has been dealt with, so work that is dropped halfway loses none. */
+function* drain<T>(set: Set<T>): Generator<T> {
+  for (const each of set) {
+    yield each;
+    set.delete(each);
+  }
 }

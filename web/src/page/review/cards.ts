@@ -1,5 +1,6 @@
 import type { ReadonlyReplica, SectionRange } from "../../laptop";
 import { CardIndex } from "./card-index";
+import { CardPreview } from "./card-preview";
 import type { Card } from "./card-set";
 import { ClashSearch } from "./clash-search";
 import type { CutHints } from "./cut-hints";
@@ -7,14 +8,20 @@ import { FairTurns, type Work } from "./fair-turns";
 import type { CardStatus, ReviewAnnotations } from "./review-annotations";
 
 const ANNOTATIONS_AT_ONCE = 32;
+/** A round for more new steps than this may take seconds. 150 typists make as many in a quarter of a minute. */
+const LONG_ROUND_STEPS = 10_000;
 
 /** All that has been worked out from one history. */
 interface Progress {
   readonly history: ReadonlyReplica["history"];
+  /** It gives the numbers of the bursts that are noted. */
+  readonly causalIndex: object;
   readonly restarts: number;
   readonly index: CardIndex;
   readonly search: ClashSearch;
   readonly turns: FairTurns;
+  /** Only while the search is behind. */
+  preview?: CardPreview | undefined;
   round: Work | undefined;
   /** How many steps the history had when the last round began. */
   steps: number;
@@ -78,11 +85,19 @@ export class Cards {
     const progress = this.#current;
     progress.round ??= this.#round(progress);
     if (progress.round.next().done) progress.round = undefined;
+    if (this.isBetweenRounds) progress.preview = undefined;
+  }
+
+  /** There is one only while the search is far behind. Its user says what it is to judge, and steps it. */
+  get preview(): CardPreview | undefined {
+    return this.#current.preview;
   }
 
   *#round(progress: Progress): Work {
     const { history, index, search } = progress;
     const version = history.version();
+    if (history.steps - progress.steps > LONG_ROUND_STEPS)
+      progress.preview = new CardPreview(this.#replica, this.#annotations);
     progress.steps = history.steps;
     // Claims come before their edits, so this reads all that those of `version` have.
     for (const { length } = history.annotations; ; yield) {
@@ -97,11 +112,34 @@ export class Cards {
   /** Begins again if a rebase has replaced the history, or old edits have turned out to be remade. */
   get #current(): Progress {
     const [{ history }, { restarts }] = [this.#replica, this.#annotations];
+    const { causalIndex } = history;
+    const last = this.#progress;
+    if (last?.history === history && last.causalIndex !== causalIndex) {
+      const turns = new FairTurns(this.#share);
+      const resumed = {
+        ...last,
+        causalIndex,
+        turns,
+        round: undefined,
+        steps: -1,
+        preview: undefined,
+      };
+      this.#progress = last.search.resume(turns) ? resumed : undefined;
+    }
     if (this.#progress?.history !== history || this.#progress.restarts !== restarts) {
       const index = new CardIndex(this.#replica, this.#annotations);
       const turns = new FairTurns(this.#share);
       const search = new ClashSearch(this.#replica, this.#annotations, index, turns);
-      this.#progress = { history, restarts, index, search, turns, round: undefined, steps: 0 };
+      this.#progress = {
+        history,
+        causalIndex,
+        restarts,
+        index,
+        search,
+        turns,
+        round: undefined,
+        steps: 0,
+      };
     }
     return this.#progress;
   }

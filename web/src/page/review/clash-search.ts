@@ -1,7 +1,6 @@
 import {
   type Author,
   firstPassing,
-  type Id,
   type IdRange,
   type ReadonlyReplica,
   type Step,
@@ -49,12 +48,14 @@ export class ClashSearch {
   readonly #annotations: ReviewAnnotations;
   readonly #index: CardIndex;
   readonly #shifted: ShiftedLines;
-  readonly #turns: FairTurns;
+  #turns: FairTurns;
   #searched: Version = new Map();
   /** An edit need not look at later bursts, which will look at it. */
   #lastBurst = -1;
   /** Whoever had seen these steps had seen all that have been searched. The oldest is first. */
-  readonly #frontier = new Map<Author, Step>();
+  #frontier = new Map<Author, Step>();
+  /** As things were when nothing last waited for its turn. */
+  #whenIdle: { searched: Version; frontier: Step[] } | undefined;
 
   constructor(
     replica: ReadonlyReplica,
@@ -67,6 +68,27 @@ export class ClashSearch {
     this.#index = index;
     this.#turns = turns;
     this.#shifted = new ShiftedLines(replica);
+  }
+
+  /**
+   * A bulk merge has numbered the bursts anew, so the work that was under way has been dropped. The next round does
+   * it again, in these `turns`. False if the first round is among it, which cannot be done twice.
+   */
+  resume(turns: FairTurns): boolean {
+    if (!this.#whenIdle) return false;
+    const { searched, frontier } = this.#whenIdle;
+    const renumbered = (author: Author, step: number) => stepOf(this.#replica, author, step);
+    this.#turns = turns;
+    this.#searched = searched;
+    this.#frontier = new Map(
+      frontier.map(({ author, step }) => [author, renumbered(author, step)]),
+    );
+    this.#lastBurst = [...searched].reduce(
+      (last, [author, count]) => Math.max(last, renumbered(author, count - 1).burst),
+      -1,
+    );
+    this.#shifted.rewindTo(searched);
+    return true;
   }
 
   /** Files the clashes that the steps up to `version` have made or changed, but for what `FairTurns` puts off. */
@@ -111,6 +133,8 @@ export class ClashSearch {
     }
     this.#searched = version;
     yield* this.#turns.endRound();
+    if (this.#turns.isIdle && version.size > 0)
+      this.#whenIdle = { searched: version, frontier: [...this.#frontier.values()] };
   }
 
   *#lookAround(look: Look, round: Round): Work {
@@ -141,7 +165,10 @@ export class ClashSearch {
     // In the first round, all that has been judged was judged with every edit present.
     for (const card of isFirst ? [] : this.#index.overlapping(neighbours)) {
       for (const clash of isNew(card) ? card.clashes : [])
-        if (!had(this.#replica, run.last, clash.edit)) affected.push(clash.own[0] as IdRange);
+        if (
+          !had(this.#replica, run.last, stepOf(this.#replica, clash.edit.author, clash.edit.step))
+        )
+          affected.push(clash.own[0] as IdRange);
     }
     return isCut && unaware.length > 0
       ? affected.concat(this.#unseenFurtherOff(run, unaware, round, already))
@@ -212,24 +239,31 @@ export class ClashSearch {
 
   /** The new steps that typed or deleted, in an order in which they could have arrived. */
   *#spansUpTo(version: Version) {
-    const { history } = this.#replica;
+    const { logs, spans } = this.#replica.history;
     const searched = (author: Author) => this.#searched.get(author) ?? 0;
     let [start, end] = [Infinity, 0];
     for (const [author, count] of version) {
       if (count === searched(author)) continue;
-      const log = history.logs.of(author);
-      start = Math.min(start, log.spanOf(searched(author)).arrival);
-      end = Math.max(end, log.spanOf(count - 1).arrival + 1);
+      const log = logs.of(author);
+      start = Math.min(start, log.spanOf(searched(author)));
+      end = Math.max(end, log.spanOf(count - 1) + 1);
     }
-    for (const span of history.spans.slice(start, end)) {
-      const { author } = span.log;
-      const from = Math.max(span.start, searched(author));
-      const to = Math.min(span.end, version.get(author) ?? 0);
-      if (from >= to || span.kind === "non-text") continue;
-      const ends = span.kind === "backward" ? [to - 1, from] : [from, to - 1];
-      const [first, last] = ends.map((step) => history.characterOf(author, step)) as [Id, Id];
-      const cut = (span.kind === "forward" || span.kind === "backward") && { first, last };
-      yield { author, from, to, cut, last: { author, step: to - 1, burst: span.burst } };
+    for (let span = start; span < end; span++) {
+      const { author } = logs.at(spans.log(span));
+      const from = Math.max(spans.start(span), searched(author));
+      const to = Math.min(spans.end(span), version.get(author) ?? 0);
+      const isCut = spans.isDelete(span);
+      if (from >= to || !(isCut || spans.isInsert(span))) continue;
+      const characterAt = (number: number) => ({
+        author: logs.at(spans.target(span)).author,
+        number,
+      });
+      const lowest = spans.lowestDeleted(span, from, to);
+      const cut = isCut && {
+        first: characterAt(lowest),
+        last: characterAt(lowest + to - from - 1),
+      };
+      yield { author, from, to, cut, last: { author, step: to - 1, burst: spans.burst(span) } };
     }
   }
 

@@ -28,8 +28,8 @@ const NONE: readonly IdRange[] = [];
 export interface Clash {
   /** The part's first step, which no other clash has. */
   readonly step: number;
-  /** The last step of its edit. */
-  readonly edit: Step;
+  /** The last step of its edit. A bulk merge may give its burst another number. */
+  readonly edit: Omit<Step, "burst">;
   readonly own: readonly IdRange[];
   readonly others: readonly IdRange[];
   /** For an undo, all that it claims, wherever that lies. */

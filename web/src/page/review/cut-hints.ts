@@ -37,7 +37,7 @@ export class CutHints {
   readonly #copies = new Map<Card, Characters[]>();
   /** For each user who has a cut, where they have pasted each sentence. */
   readonly #pastes = new Map<string, Map<string, Characters[]>>();
-  readonly #spansRead = new Map<Author, number>();
+  readonly #stepsRead = new Map<Author, number>();
 
   constructor(replica: ReadonlyReplica) {
     this.#replica = replica;
@@ -126,13 +126,16 @@ export class CutHints {
 
   *#readPastes(author: Author): Work {
     const { history } = this.#replica;
-    const { spans, characters } = history.logs.of(author);
+    const log = history.logs.of(author);
+    const [{ spans }, { characters, count }] = [history, log];
     const pastes = this.#pastes.get(author.user) ?? new Map<string, Characters[]>();
-    const unread = spans.slice(this.#spansRead.get(author) ?? 0);
     this.#pastes.set(author.user, pastes);
-    this.#spansRead.set(author, spans.length);
-    for (const { kind, start, end } of unread) {
-      const paste = (kind === "left" || kind === "right") && history.transactionOf(author, start);
+    for (let read = this.#stepsRead.get(author) ?? 0; read < count; ) {
+      const span = log.spanOf(read);
+      const [start, end] = [spans.start(span), spans.end(span)];
+      const paste = start === read && spans.isInsert(span) && history.transactionOf(author, start);
+      read = end;
+      this.#stepsRead.set(author, read);
       if (!paste) continue;
       const text = characters.text(start, Math.min(end, paste.to));
       let [step, offset] = [start, 0];

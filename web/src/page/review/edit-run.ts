@@ -65,7 +65,7 @@ export class EditRun implements IdRange, Versions {
     this.claim = annotations.claimOn(edit);
     this.firstStep = step;
     this.nextStep = Math.min(
-      onStretch?.to ?? replica.history.logs.of(author).spanOf(step).end,
+      onStretch?.to ?? replica.history.spans.end(replica.history.logs.of(author).spanOf(step)),
       transaction?.to ?? this.claim?.to ?? Infinity,
     );
     this.author = author;

@@ -1,4 +1,4 @@
-import type { Author, Deed, Edit, Step, Story } from "../../laptop";
+import type { Arrived, Author, Deed, Step, Story } from "../../laptop";
 import { groupBy } from "./steps";
 
 /**
@@ -9,7 +9,7 @@ const LATE_SECONDS = 3;
 const BURST_SECONDS = 10;
 /** A backlog may come in slices, of which only some have a stamp. */
 const SLICE_GAP_MILLIS = 1_000;
-/** If more authors than this are late in one slice, the delay was this page's or the cluster's. */
+/** If more authors than this are late in one slice that is no bulk merge, the delay was this page's or the cluster's. */
 const MAX_LATE_TOGETHER = 4;
 
 /** The smallest age at which a user's stamps have arrived: an estimate of their clock's skew. */
@@ -45,7 +45,8 @@ export class LateArrivals {
       const late = [...groupBy(colleagues, ({ author }) => author)].filter(([author, own]) =>
         this.#isLate(author, own),
       );
-      if (late.length === 0 || late.length > MAX_LATE_TOGETHER) return;
+      const isBulk = edits[0]?.kind === "many";
+      if (late.length === 0 || (late.length > MAX_LATE_TOGETHER && !isBulk)) return;
       for (const [author, own] of late) this.#record(author, own);
       onLate();
     });
@@ -67,8 +68,9 @@ export class LateArrivals {
     this.#late.clear();
   }
 
-  #isLate(author: Author, edits: Edit[]): boolean {
-    const now = Math.floor(Date.now() / 1000);
+  #isLate(author: Author, edits: Arrived[]): boolean {
+    const heldMillis = edits[0]?.kind === "many" ? edits[0].heldMillis : 0;
+    const now = Math.floor((Date.now() - heldMillis) / 1000);
     const ages = edits.flatMap(({ stamp }) => (stamp ? now - stamp.epochSeconds : []));
     const follows = this.#runningOn(author, edits) !== undefined;
     if (ages.length === 0) {
@@ -93,7 +95,7 @@ export class LateArrivals {
     return least;
   }
 
-  #record(author: Author, edits: Edit[]): void {
+  #record(author: Author, edits: Arrived[]): void {
     const range = {
       from: edits[0]?.number ?? 0,
       to: edits.at(-1)?.end ?? 0,
@@ -107,7 +109,7 @@ export class LateArrivals {
   /**
    * The range of late steps that these edits continue, if they are the same backlog's next slice.
    */
-  #runningOn(author: Author, edits: Edit[]): LateSteps | undefined {
+  #runningOn(author: Author, edits: Arrived[]): LateSteps | undefined {
     const last = this.#late.get(author)?.at(-1);
     const isNext = last !== undefined && last.to === edits[0]?.number;
     return isNext && performance.now() - last.millis < SLICE_GAP_MILLIS ? last : undefined;

@@ -1,4 +1,4 @@
-import type { Id, IdRange, ReadonlyReplica, Step } from "../../laptop";
+import type { Id, IdRange, ReadonlyReplica, Step, Version } from "../../laptop";
 import { had, rangeOf, rangesOn, stepOf } from "./steps";
 import { readBetween } from "./surroundings";
 
@@ -6,8 +6,8 @@ import { readBetween } from "./surroundings";
 const PUT_FIELD = "put";
 
 interface Shift {
-  /** The PUT's last step. */
-  readonly put: Step;
+  /** The PUT's last step. A bulk merge may give its burst another number. */
+  readonly put: Omit<Step, "burst">;
   readonly first: Id;
   readonly last: Id;
 }
@@ -49,13 +49,20 @@ export class ShiftedLines {
     });
   }
 
+  /** Forgets the PUTs that `version` lacks. */
+  rewindTo(version: Version): void {
+    const kept = this.#shifts.filter(({ put }) => put.step < (version.get(put.author) ?? 0));
+    this.#shifts.splice(0, Infinity, ...kept);
+  }
+
   /** A step of each PUT that shifted the row of an edit's character, unaware of that edit. */
   over(edit: Step, character: Id): IdRange[] {
     const replica = this.#replica;
     const puts: IdRange[] = [];
     // Each PUT has seen those before it.
     for (let at = this.#shifts.length - 1; at >= 0; at--) {
-      const { put, first, last } = this.#shifts[at] as Shift;
+      const { put: noted, first, last } = this.#shifts[at] as Shift;
+      const put = stepOf(replica, noted.author, noted.step);
       if (had(replica, edit, put)) break;
       if (had(replica, put, edit)) continue;
       if (replica.precedes(first, character) && replica.precedes(character, last))

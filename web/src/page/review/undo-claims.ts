@@ -112,12 +112,16 @@ export class UndoClaims {
       let first = typed ? log.startOf(typed.burst) : 0;
       if (author === typed?.author)
         first = replica.history.transactionOf(author, typed.step)?.to ?? typed.step + 1;
-      return log.spans
-        .filter(({ kind, end }) => end > first && (kind === "left" || kind === "right"))
-        .flatMap(({ start, end }) => {
-          const from = { author, number: Math.max(start, first) };
-          return replica.rangeOf(from, { author, number: end - 1 }) ?? [];
-        });
+      const ranges: SectionRange[] = [];
+      for (let step = first; step < log.count; ) {
+        const span = log.spanOf(step);
+        const last = { author, number: replica.history.spans.end(span) - 1 };
+        const range =
+          replica.history.spans.isInsert(span) && replica.rangeOf({ author, number: step }, last);
+        if (range) ranges.push(range);
+        step = last.number + 1;
+      }
+      return ranges;
     });
   }
 }

@@ -9,7 +9,6 @@ import { remoteCarets } from "../editor/remote-carets";
 import { element } from "../element";
 import { Find } from "../find/find";
 import { FormatBar } from "../formatting/format-bar";
-import { showHistory } from "../history/history-dialog";
 import { iconButton } from "../icons";
 import { keepButton, noteWhileLive } from "../offline/keep-button";
 import { reportLargeDeletes } from "../review/large-deletes";
@@ -147,9 +146,16 @@ const formatting: Feature = ({ story, member, places, views, onRefused }) => ({
       : [],
 });
 
+/** A script of its own, which the first screen does not wait for. It is fetched at once, while there is a network. */
+const historyScript = import("../history/history-dialog").catch(console.warn);
+
 const pastVersions: Feature = ({ story, member, notices }) => ({
   onMounted(views) {
-    const open = () => showHistory(story, views);
+    const open = async () => {
+      const script = await historyScript;
+      if (script) script.showHistory(story, views);
+      else notices.tell("history", "History did not load.", "Load the page again.");
+    };
     reportLargeDeletes(member.user, story, notices, open);
     return { history: iconButton("history", "History", open) };
   },

@@ -71,6 +71,11 @@ export function isPacked(batch: Uint8Array): boolean {
   return batch[0] === PACKED;
 }
 
+/** How many edits `batch` claims to have. @throws MalformedError if it ends too soon to say */
+export function countOf(batch: Uint8Array): number {
+  return new ByteReader(batch.subarray(1)).readInt();
+}
+
 /** As `decodeBatch`. The answer may refer to `bytes`. */
 export function decodeRows(
   bytes: Uint8Array,

@@ -18,7 +18,7 @@ export function rootDepth(number: number): number {
   return number << DEPTH_BITS;
 }
 
-/** The section of a piece. */
-export function sectionOf({ leftDepth }: { leftDepth: number }): Section {
+/** The section of a piece that has this left depth. */
+export function sectionOf(leftDepth: number): Section {
   return SECTIONS[leftDepth >> DEPTH_BITS] as Section;
 }

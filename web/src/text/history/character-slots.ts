@@ -3,6 +3,15 @@ const GAP = 128;
 /** A run of characters this long is listed, so that nothing scans its bits. */
 const LONG_RUN = 128;
 
+export type CharacterSlotsImage = [
+  runFrom: number,
+  runTo: number,
+  skipped: number,
+  holes: number[],
+  gaps: number[],
+  longRuns: number[],
+];
+
 /**
  * Which of one author's steps are characters, and the slot in which each of those is kept.
  *
@@ -16,16 +25,24 @@ const LONG_RUN = 128;
  */
 export class CharacterSlots {
   /** The steps of the latest run of characters. */
-  #runFrom = 0;
-  #runTo = 0;
+  #runFrom: number;
+  #runTo: number;
   /** A step minus its slot, in that run. */
-  #skipped = 0;
+  #skipped: number;
   /** A bit for each slot with no character, as far as the latest run. */
-  readonly #holes: number[] = [];
+  readonly #holes: number[];
   /** Pairs of the first step after a gap and its slot. */
-  readonly #gaps: number[] = [];
+  readonly #gaps: number[];
   /** Pairs of the first step of a long run before the latest, and the step after it. */
-  readonly #longRuns: number[] = [];
+  readonly #longRuns: number[];
+
+  constructor(image: CharacterSlotsImage = [0, 0, 0, [], [], []]) {
+    [this.#runFrom, this.#runTo, this.#skipped, this.#holes, this.#gaps, this.#longRuns] = image;
+  }
+
+  image(): CharacterSlotsImage {
+    return [this.#runFrom, this.#runTo, this.#skipped, this.#holes, this.#gaps, this.#longRuns];
+  }
 
   /** The slot after the last character's. */
   get count(): number {

@@ -1,3 +1,4 @@
+import { extend, type Ints, intAt, newInts } from "../ints";
 import { NO_BURST } from "./author-log";
 import type { CausalIndex } from "./causal-index";
 
@@ -8,7 +9,32 @@ const WORKED_AT_ONCE = 32;
 
 const BLOCK_BITS = 8;
 
-const NOTHING: readonly number[] = [];
+// What is kept for each burst.
+/** Where its blind spot is in `#spots`. */
+const UNSEEN = 0;
+/** The first burst of which its blind spot says nothing: as a rule, the next. */
+const HORIZON = 1;
+/** The same author's next burst, as far as is worked out. */
+const FOLLOWING = 2;
+/** Its latest entry in `#mentions`. */
+const MENTION = 3;
+const SIZE = 4;
+
+// A blind spot is its length, its earliest burst, and then its bursts.
+const EARLIEST = 1;
+const FIRST = 2;
+const NOTHING = 0;
+const NO_BURST_YET = 2 ** 31 - 1;
+
+// A mention is a later burst whose stamp names this one, the step that it names, and the mention before.
+const NO_MENTION = -1;
+
+export interface ConcurrencyImage {
+  readonly bursts: Ints;
+  readonly spots: Ints;
+  readonly mentions: Ints;
+  readonly leastPrevious: number[];
+}
 
 /**
  * Answers whether a burst had seen a step, without walking the stamps between them. A review
@@ -24,29 +50,36 @@ const NOTHING: readonly number[] = [];
  */
 export class Concurrency {
   readonly #causalIndex: CausalIndex;
-  readonly #unseen: (readonly number[])[] = [];
-  /** For each burst, the first of which its blind spot says nothing: as a rule, the next. */
-  readonly #horizons: number[] = [];
-  /** For each burst, the earliest in its blind spot: it has seen all before that. */
-  readonly #earliest: number[] = [];
-  /** For each burst, the same author's next one, as far as is worked out. */
-  readonly #following: number[] = [];
-  /** For each burst, the later ones whose stamps name it, and by which step. */
-  readonly #mentions: ({ by: number; step: number }[] | undefined)[] = [];
+  readonly #bursts: Ints;
+  readonly #spots: Ints;
+  readonly #mentions: Ints;
   /** For each block of bursts, the earliest burst that one of them follows as its author's next. */
-  readonly #leastPrevious: number[] = [];
+  readonly #leastPrevious: number[];
   /** By author, the blind spot that is being compared with another; otherwise all `NO_BURST`. */
   readonly #spread: number[] = [];
 
-  constructor(causalIndex: CausalIndex) {
+  constructor(causalIndex: CausalIndex, image?: ConcurrencyImage) {
     this.#causalIndex = causalIndex;
+    this.#bursts = image?.bursts ?? newInts();
+    this.#spots = image?.spots ?? { array: Int32Array.of(0, NO_BURST_YET), length: FIRST };
+    this.#mentions = image?.mentions ?? newInts();
+    this.#leastPrevious = image?.leastPrevious ?? [];
+  }
+
+  image(): ConcurrencyImage {
+    return {
+      bursts: this.#bursts,
+      spots: this.#spots,
+      mentions: this.#mentions,
+      leastPrevious: this.#leastPrevious,
+    };
   }
 
   /** Works out a few more blind spots, so that no one answer takes long. False if none is left. */
   workAhead(): boolean {
-    const end = Math.min(this.#causalIndex.count, this.#unseen.length + WORKED_AT_ONCE);
-    const any = this.#unseen.length < end;
-    while (this.#unseen.length < end) this.#workOut(this.#unseen.length);
+    const end = Math.min(this.#causalIndex.count, this.#worked + WORKED_AT_ONCE);
+    const any = this.#worked < end;
+    while (this.#worked < end) this.#workOut(this.#worked);
     return any;
   }
 
@@ -56,24 +89,43 @@ export class Concurrency {
   hadSeen(later: number, earlier: number, step: number): boolean {
     if (earlier === NO_BURST) return true;
     if (!this.#leadsTo(later, earlier)) return false;
-    const following = this.#following[earlier] as number;
+    const following = this.#get(earlier, FOLLOWING);
     if (following !== NO_BURST && this.#leadsTo(later, following)) return true;
-    const mentions = this.#mentions[earlier] ?? [];
-    return mentions.some((mention) => mention.step >= step && this.#leadsTo(later, mention.by));
+    const mentions = this.#mentions;
+    for (let at = this.#get(earlier, MENTION); at !== NO_MENTION; at = intAt(mentions, at + 2)) {
+      if (intAt(mentions, at + 1) >= step && this.#leadsTo(later, intAt(mentions, at))) return true;
+    }
+    return false;
+  }
+
+  get #worked(): number {
+    return this.#bursts.length / SIZE;
+  }
+
+  #get(burst: number, column: number): number {
+    return intAt(this.#bursts, burst * SIZE + column);
+  }
+
+  #horizonOf(burst: number): number {
+    return burst === NO_BURST ? 0 : this.#get(burst, HORIZON);
   }
 
   /** Whether stamps lead from the burst `later` back to the burst `earlier`, or they are one. */
   #leadsTo(later: number, earlier: number): boolean {
     if (earlier >= later) return earlier === later;
-    while (this.#unseen.length <= later) this.#workOut(this.#unseen.length);
-    if (earlier < (this.#earliest[later] as number)) return true;
+    while (this.#worked <= later) this.#workOut(this.#worked);
     const causalIndex = this.#causalIndex;
-    const author = causalIndex.authorOf(earlier);
-    if (earlier >= (this.#horizons[later] as number)) {
+    const spot = this.#get(later, UNSEEN);
+    const { array } = this.#spots;
+    if (earlier >= this.#get(later, HORIZON)) {
+      const author = causalIndex.authorOf(earlier);
       const isOn = (burst: number) => burst >= earlier && causalIndex.authorOf(burst) === author;
       return isOn(later) || causalIndex.named(later).some(({ burst }) => isOn(burst));
     }
-    for (const first of this.#unseen[later] as number[]) {
+    if (earlier < (array[spot + EARLIEST] as number)) return true;
+    const author = causalIndex.authorOf(earlier);
+    for (let at = spot + FIRST, end = at + (array[spot] as number); at < end; at++) {
+      const first = array[at] as number;
       if (causalIndex.authorOf(first) === author) return earlier < first;
     }
     return true;
@@ -86,38 +138,66 @@ export class Concurrency {
     for (const { burst: parent, step } of this.#causalIndex.named(burst)) {
       if (parent === NO_BURST) continue;
       parents.push(parent);
-      this.#mentions[parent] ??= [];
-      this.#mentions[parent].push({ by: burst, step });
+      const at = extend(this.#mentions, 3);
+      const { array } = this.#mentions;
+      array[at] = burst;
+      array[at + 1] = step;
+      array[at + 2] = this.#get(parent, MENTION);
+      this.#bursts.array[parent * SIZE + MENTION] = at;
     }
-    const horizonOf = (parent: number) => this.#horizons[parent] ?? 0;
-    const furthest = parents.reduce((a, b) => (horizonOf(b) > horizonOf(a) ? b : a), NO_BURST);
-    while (this.#spread.length <= this.#causalIndex.authorOf(burst)) this.#spread.push(NO_BURST);
+    let furthest = NO_BURST;
+    for (const parent of parents)
+      if (this.#horizonOf(parent) > this.#horizonOf(furthest)) furthest = parent;
+    while (this.#spread.length < this.#causalIndex.authorCount) this.#spread.push(NO_BURST);
 
-    const { unseen: inherited, horizon } = this.#unseenBy(furthest, burst);
-    const narrowed = inherited.slice();
-    let changed = false;
+    let spot = furthest === NO_BURST ? NOTHING : this.#get(furthest, UNSEEN);
+    const unseen = this.#burstsOf(spot);
+    const inherited = unseen.length;
+    const horizon = this.#widen(unseen, this.#horizonOf(furthest), burst);
+    let changed = unseen.length > inherited;
     for (const parent of parents) {
-      const isAllKnown = parent === furthest && horizonOf(parent) > parent;
-      if (!isAllKnown && this.#narrow(narrowed, parent)) changed = true;
+      const isAllKnown = parent === furthest && this.#horizonOf(parent) > parent;
+      if (!isAllKnown && this.#narrow(unseen, parent)) changed = true;
     }
-    const unseen = !changed ? inherited : narrowed.length === 0 ? NOTHING : narrowed.slice();
-    this.#unseen.push(unseen);
-    this.#horizons.push(horizon);
-    this.#earliest.push(Math.min(burst, horizon, ...unseen));
-    this.#following.push(NO_BURST);
-    this.#mentions.push(undefined);
-    if (previous !== NO_BURST) this.#following[previous] = burst;
+    if (changed) spot = unseen.length === 0 ? NOTHING : this.#keep(unseen);
+    const at = extend(this.#bursts, SIZE);
+    const { array } = this.#bursts;
+    array[at + UNSEEN] = spot;
+    array[at + HORIZON] = horizon;
+    array[at + FOLLOWING] = NO_BURST;
+    array[at + MENTION] = NO_MENTION;
+    if (previous !== NO_BURST) array[previous * SIZE + FOLLOWING] = burst;
     const block = burst >> BLOCK_BITS;
     this.#leastPrevious[block] = Math.min(previous, this.#leastPrevious[block] ?? previous);
+  }
+
+  #burstsOf(spot: number): number[] {
+    const { array } = this.#spots;
+    const bursts: number[] = [];
+    for (let at = spot + FIRST, end = at + (array[spot] as number); at < end; at++)
+      bursts.push(array[at] as number);
+    return bursts;
+  }
+
+  #keep(unseen: readonly number[]): number {
+    const spot = extend(this.#spots, FIRST + unseen.length);
+    const { array } = this.#spots;
+    array[spot] = unseen.length;
+    array[spot + EARLIEST] = Math.min(...unseen);
+    array.set(unseen, spot + FIRST);
+    return spot;
   }
 
   /** Takes out of `unseen` all that `parent` is known to have seen, and says if that was anything. */
   #narrow(unseen: number[], parent: number): boolean {
     const causalIndex = this.#causalIndex;
     const spread = this.#spread;
-    const its = this.#unseen[parent] as number[];
-    const horizon = this.#horizons[parent] as number;
-    for (const first of its) spread[causalIndex.authorOf(first)] = first;
+    const { array } = this.#spots;
+    const spot = this.#get(parent, UNSEEN);
+    const limit = spot + FIRST + (array[spot] as number);
+    const horizon = this.#get(parent, HORIZON);
+    for (let at = spot + FIRST; at < limit; at++)
+      spread[causalIndex.authorOf(array[at] as number)] = array[at] as number;
     let kept = 0;
     let changed = false;
     for (const old of unseen) {
@@ -126,24 +206,22 @@ export class Concurrency {
       let first = Math.max(old, spread[author] as number);
       if (spread[author] === NO_BURST || isOwn) {
         const end = isOwn ? parent + 1 : horizon;
-        while (first !== NO_BURST && first < end) first = this.#following[first] as number;
+        while (first !== NO_BURST && first < end) first = this.#get(first, FOLLOWING);
       }
       changed ||= first !== old;
       if (first !== NO_BURST) unseen[kept++] = first;
     }
     unseen.length = kept;
-    for (const first of its) spread[causalIndex.authorOf(first)] = NO_BURST;
+    for (let at = spot + FIRST; at < limit; at++)
+      spread[causalIndex.authorOf(array[at] as number)] = NO_BURST;
     return changed;
   }
 
-  /** The blind spot of `parent`, widened by all from its horizon up to `end` that there is room for. */
-  #unseenBy(parent: number, end: number): { unseen: readonly number[]; horizon: number } {
-    const before = this.#unseen[parent] ?? NOTHING;
-    let burst = this.#horizons[parent] ?? 0;
-    if (burst === end) return { unseen: before, horizon: end + 1 };
-    const authors = new Set(before.map((first) => this.#causalIndex.authorOf(first)));
-    const more: number[] = [];
-    for (const start = burst; burst < end; burst++) {
+  /** Adds to `unseen` all from the burst `start` up to `end` that there is room for, and returns its horizon. */
+  #widen(unseen: number[], start: number, end: number): number {
+    if (start === end) return end + 1;
+    const authors = new Set(unseen.map((first) => this.#causalIndex.authorOf(first)));
+    for (let burst = start; burst < end; burst++) {
       // A block brings no new author if each of its bursts follows one since the start.
       if ((this.#leastPrevious[burst >> BLOCK_BITS] as number) >= start) {
         burst = Math.min(end - 1, burst | ((1 << BLOCK_BITS) - 1));
@@ -151,11 +229,10 @@ export class Concurrency {
       }
       const author = this.#causalIndex.authorOf(burst);
       if (authors.has(author)) continue;
-      if (authors.size === MAX_UNSEEN_AUTHORS) break;
+      if (authors.size === MAX_UNSEEN_AUTHORS) return burst;
       authors.add(author);
-      more.push(burst);
+      unseen.push(burst);
     }
-    const unseen = more.length === 0 ? before : before.concat(more);
-    return { unseen, horizon: burst === end ? end + 1 : burst };
+    return end + 1;
   }
 }

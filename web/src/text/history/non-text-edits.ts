@@ -1,6 +1,8 @@
 import { type Author, compareAuthors } from "../edit/author";
 import type { Annotation, Field, SignOff } from "../edit/edit";
 
+export type NonTextEdit = Field | SignOff | Annotation;
+
 interface Setting {
   readonly field: Field;
   readonly lamport: number;
@@ -18,11 +20,19 @@ interface Settings {
  * Of two changes to a field, the one with the higher Lamport time wins, and then the higher id.
  */
 export class NonTextEdits {
-  readonly all: (Field | SignOff | Annotation)[] = [];
+  readonly all: NonTextEdit[] = [];
   readonly annotations: Annotation[] = [];
+  readonly #byStep = new Map<Author, Map<number, NonTextEdit>>();
   readonly #fields = new Map<string, Settings>();
 
-  add(edit: Field | SignOff | Annotation, lamport: number): void {
+  /** The edit that is this step. */
+  at(author: Author, step: number): NonTextEdit | undefined {
+    return this.#byStep.get(author)?.get(step);
+  }
+
+  add(edit: NonTextEdit, lamport: number): void {
+    const byStep = this.#byStep.get(edit.author) ?? new Map<number, NonTextEdit>();
+    this.#byStep.set(edit.author, byStep.set(edit.number, edit));
     this.all.push(edit);
     if (edit.kind === "annotation") this.annotations.push(edit);
     if (edit.kind !== "field") return;

@@ -35,9 +35,8 @@ export class RowLoader {
     if (rows.get(row, Row.TRANSACTION) !== UNSTAMPED && !this.#openBurst(log, row)) return false;
     const weight = rows.get(row, Row.WEIGHT);
     if (isInsert) {
-      const side = kind === RowKind.LEFT ? "left" : "right";
       log.characters.putAscii(number, number + size, rows.text, rows.get(row, Row.CONTENT));
-      this.#history.appendInsert(log, size, side, target, step, weight);
+      this.#history.appendInsert(log, size, kind === RowKind.LEFT, target.index, step, weight);
     } else {
       this.#history.appendDelete(log, size, kind === RowKind.BACKWARD, target, step, weight);
     }

@@ -1,7 +1,17 @@
 import type { Author } from "../edit/author";
 import type { AuthorLog } from "../history/author-log";
 import type { CausalIndex } from "../history/causal-index";
-import { type Deletion, MAX_DELETIONS, type Piece } from "./piece";
+import {
+  BURST,
+  DELETION,
+  type Deletion,
+  FROM,
+  MAX_DELETIONS,
+  type Nodes,
+  type Piece,
+  TO,
+  WIDTH,
+} from "./nodes";
 
 /** One step of one author. */
 export interface Step {
@@ -27,23 +37,36 @@ export class AttributedText {
   readonly typed: Deed;
   /** Of each of the first few deletes, the last step that hit this stretch. */
   readonly deleted = NONE;
+  readonly #nodes: Nodes;
   readonly #log: AuthorLog;
   readonly #to: number;
-  readonly #deletion: Deletion | undefined;
+  readonly #deletion: Deletion;
 
+  /** @param last a later piece that goes on from `piece`, if the stretch reaches that far */
   constructor(
     readonly at: number,
-    piece: Piece,
+    nodes: Nodes,
     causalIndex: CausalIndex,
+    piece: Piece,
+    last = piece,
   ) {
-    this.length = piece.width;
-    this.typed = deed(piece.log, piece.from, piece.burst, causalIndex);
-    for (let by = piece.deletion; by; by = by.earlier) {
-      this.deleted = [deed(by.log, lastStepOn(piece, by), by.burst, causalIndex), ...this.deleted];
+    const { logs } = nodes;
+    const from = nodes.get(piece, FROM);
+    this.#nodes = nodes;
+    this.#log = nodes.logOf(piece);
+    this.#to = nodes.get(last, TO);
+    this.#deletion = nodes.get(piece, DELETION);
+    const isOnePiece = last === piece || this.#deletion;
+    this.length = isOnePiece
+      ? nodes.get(piece, WIDTH)
+      : this.#log.characters.unitsIn(from, this.#to);
+    this.typed = deed(this.#log, from, nodes.get(piece, BURST), causalIndex);
+    for (let by = this.#deletion; by; by = nodes.earlierThan(by)) {
+      const span = nodes.spanOf(by);
+      const step = nodes.lastStepOn(by, from, this.#to);
+      const log = logs.at(logs.spans.log(span));
+      this.deleted = [deed(log, step, logs.spans.burst(span), causalIndex), ...this.deleted];
     }
-    this.#log = piece.log;
-    this.#to = piece.to;
-    this.#deletion = piece.deletion;
   }
 
   /** How many characters it has, even if they are deleted. */
@@ -60,9 +83,16 @@ export class AttributedText {
   stepsOn(index: number): Step[] {
     const { author, step: first, burst } = this.typed;
     const steps: Step[] = [];
-    for (let by = this.#deletion; by; by = by.earlier) {
-      const step = by.step + Math.abs(first + index - by.log.spanOf(by.step).targetStep);
-      steps.push({ author: by.log.author, step, burst: by.burst });
+    const nodes = this.#nodes;
+    const { logs } = nodes;
+    for (let by = this.#deletion; by; by = nodes.earlierThan(by)) {
+      const span = nodes.spanOf(by);
+      const step = logs.spans.stepThatDeleted(span, first + index);
+      steps.push({
+        author: logs.at(logs.spans.log(span)).author,
+        step,
+        burst: logs.spans.burst(span),
+      });
     }
     steps.push({ author, step: first + index, burst });
     return steps.reverse();
@@ -103,9 +133,4 @@ export function deed(
     burst,
     leadingBurst: causalIndex.leader(burst),
   };
-}
-
-export function lastStepOn({ from, to }: Piece, { log, step }: Deletion): number {
-  const { kind, targetStep } = log.spanOf(step);
-  return step + (kind === "forward" ? to - 1 - targetStep : targetStep - from);
 }

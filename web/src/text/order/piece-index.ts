@@ -1,5 +1,6 @@
 import type { AuthorLog } from "../history/author-log";
-import type { Piece } from "./piece";
+import { extend, type Ints, intAt, newInts } from "../ints";
+import { FROM, NEXT_IN_BUCKET, type Nodes, type Piece, TO } from "./nodes";
 
 const BLOCK_BITS = 6;
 const BUCKET_BITS = 3;
@@ -16,43 +17,56 @@ export function blockEnd(step: number): number {
  * other, which would be a cache miss for most pieces of a story that is being opened.
  */
 export class PieceIndex {
-  /** By author's index and by bucket, the piece that was added last. */
-  readonly #buckets: (Piece | undefined)[][] = [];
+  readonly #nodes: Nodes;
+
+  /** @param buckets by author's index and by bucket, the piece that was added last */
+  constructor(
+    nodes: Nodes,
+    readonly buckets: Ints[] = [],
+  ) {
+    this.#nodes = nodes;
+  }
 
   /** The character must be here. */
   find(log: AuthorLog, step: number): Piece {
+    const nodes = this.#nodes;
     const buckets = this.#bucketsOf(log);
     for (let bucket = Math.min(bucketOf(log, step), buckets.length - 1); bucket >= 0; bucket--) {
-      for (let piece = buckets[bucket]; piece; piece = piece.nextInBucket) {
-        if (piece.from <= step && step < piece.to) return piece;
+      for (let piece = intAt(buckets, bucket); piece; piece = nodes.get(piece, NEXT_IN_BUCKET)) {
+        if (nodes.get(piece, FROM) <= step && step < nodes.get(piece, TO)) return piece;
       }
     }
     throw new Error("no piece holds the character");
   }
 
   add(piece: Piece): void {
-    const buckets = this.#bucketsOf(piece.log);
-    const bucket = bucketOf(piece.log, piece.from);
-    while (buckets.length <= bucket) buckets.push(undefined);
-    piece.nextInBucket = buckets[bucket];
-    buckets[bucket] = piece;
+    const nodes = this.#nodes;
+    const log = nodes.logOf(piece);
+    const buckets = this.#bucketsOf(log);
+    const bucket = bucketOf(log, nodes.get(piece, FROM));
+    if (bucket >= buckets.length) extend(buckets, bucket + 1 - buckets.length);
+    nodes.set(piece, NEXT_IN_BUCKET, intAt(buckets, bucket));
+    buckets.array[bucket] = piece;
   }
 
   remove(piece: Piece): void {
-    const buckets = this.#bucketsOf(piece.log);
-    const bucket = bucketOf(piece.log, piece.from);
-    let before = buckets[bucket] as Piece;
+    const nodes = this.#nodes;
+    const log = nodes.logOf(piece);
+    const buckets = this.#bucketsOf(log);
+    const bucket = bucketOf(log, nodes.get(piece, FROM));
+    const after = nodes.get(piece, NEXT_IN_BUCKET);
+    let before = intAt(buckets, bucket);
     if (before === piece) {
-      buckets[bucket] = piece.nextInBucket;
+      buckets.array[bucket] = after;
       return;
     }
-    while (before.nextInBucket !== piece) before = before.nextInBucket as Piece;
-    before.nextInBucket = piece.nextInBucket;
+    while (nodes.get(before, NEXT_IN_BUCKET) !== piece) before = nodes.get(before, NEXT_IN_BUCKET);
+    nodes.set(before, NEXT_IN_BUCKET, after);
   }
 
-  #bucketsOf({ index }: AuthorLog): (Piece | undefined)[] {
-    while (this.#buckets.length <= index) this.#buckets.push([]);
-    return this.#buckets[index] as (Piece | undefined)[];
+  #bucketsOf({ index }: AuthorLog): Ints {
+    while (this.buckets.length <= index) this.buckets.push(newInts());
+    return this.buckets[index] as Ints;
   }
 }
 

@@ -1,6 +1,22 @@
 import type { AuthorLog } from "../history/author-log";
-import { lastStepOn, type Step } from "./attributed-text";
-import { type AnyNode, type Branch, isBranch, type Piece } from "./piece";
+import type { Step } from "./attributed-text";
+import {
+  type AnyNode,
+  type Branch,
+  BURST,
+  FIRST,
+  FROM,
+  LAST,
+  NEXT,
+  NONE,
+  type Nodes,
+  PARENT,
+  type Piece,
+  PREVIOUS,
+  RIGHT_DEPTH,
+  WIDTH,
+} from "./nodes";
+import type { PieceTree } from "./piece-tree";
 
 export type Way = "previous" | "next";
 
@@ -17,86 +33,66 @@ export interface Horizon {
   readonly lastBurst?: number;
 }
 
-/** For each author, the first step that typed below a branch, and the last that typed or deleted. */
-export class StepBounds {
-  readonly firstTyped = new Map<AuthorLog, Step>();
-  readonly last = new Map<AuthorLog, Step>();
-
-  /** Call this again whenever the piece is typed on or deleted. */
-  addPiece(piece: Piece): void {
-    this.#lower(piece.log, piece.from, piece.burst);
-    this.#raise(piece.log, piece.to - 1, piece.burst);
-    for (let by = piece.deletion; by; by = by.earlier)
-      this.#raise(by.log, lastStepOn(piece, by), by.burst);
-  }
-
-  addAll({ firstTyped, last }: StepBounds): void {
-    for (const [log, { step, burst }] of firstTyped) this.#lower(log, step, burst);
-    for (const [log, { step, burst }] of last) this.#raise(log, step, burst);
-  }
-
-  #lower(log: AuthorLog, step: number, burst: number): void {
-    if (step < (this.firstTyped.get(log)?.step ?? Infinity))
-      this.firstTyped.set(log, { author: log.author, step, burst });
-  }
-
-  #raise(log: AuthorLog, step: number, burst: number): void {
-    if (step > (this.last.get(log)?.step ?? -1))
-      this.last.set(log, { author: log.author, step, burst });
-  }
-}
-
 /**
- * The nearest piece beyond `piece` in its section, after stepping over whole branches that lie
+ * The nearest piece beyond `piece` in its section, or `NONE`, after stepping over whole branches that lie
  * outside the horizon. So a million old tombstones cost O(authors × log n), once their bounds have
  * been worked out. That reads each of them once, the first time that a walk meets them.
  */
-export function pieceBeyond(piece: Piece, way: Way, horizon?: Horizon): Piece | undefined {
-  const isNext = way === "next";
+export function pieceBeyond(tree: PieceTree, piece: Piece, way: Way, horizon?: Horizon): Piece {
+  const { nodes } = tree;
+  const onward = way === "next" ? NEXT : PREVIOUS;
+  const farEnd = way === "next" ? LAST : FIRST;
+  const nearEnd = way === "next" ? FIRST : LAST;
   const lastBurst = horizon?.lastBurst ?? Infinity;
-  let node: AnyNode | undefined = piece;
+  let node: AnyNode = piece;
   do {
-    while (horizon && node.parent && (isNext ? node.parent.last : node.parent.first) === node)
-      node = node.parent;
-    node = isNext ? node.next : node.previous;
-    while (horizon && node && isBranch(node) && !isOutside(node, horizon))
-      node = isNext ? node.first : node.last;
-  } while (node && (isBranch(node) || (node as Piece).burst > lastBurst));
+    while (horizon && nodes.get(nodes.get(node, PARENT), farEnd) === node)
+      node = nodes.get(node, PARENT);
+    node = nodes.get(node, onward);
+    while (horizon && node && nodes.isBranch(node) && !isOutside(tree, node, horizon))
+      node = nodes.get(node, nearEnd);
+  } while (node && (nodes.isBranch(node) || nodes.get(node, BURST) > lastBurst));
   // A section's root is the only piece with a right depth of zero.
-  return node && node.rightDepth > 0 ? (node as Piece) : undefined;
+  return nodes.get(node, RIGHT_DEPTH) > 0 ? node : NONE;
 }
 
-function isOutside(branch: Branch, horizon: Horizon): boolean {
-  if (branch.rightDepth === 0) return false;
-  if (branch.width === 0 && every(boundsOf(branch).last, (step) => horizon.isPast(step)))
+function isOutside(tree: PieceTree, branch: Branch, horizon: Horizon): boolean {
+  const { nodes } = tree;
+  if (nodes.get(branch, RIGHT_DEPTH) === 0) return false;
+  if (
+    nodes.get(branch, WIDTH) === 0 &&
+    every(tree.boundsOf(branch).last, (step) => horizon.isPast(step))
+  )
     return true;
   const isFuture = (step: Step) =>
     step.burst > (horizon.lastBurst ?? Infinity) || (horizon.isFuture?.(step) ?? false);
   // Most branches fail at one of their ends, and so never need bounds.
   return (
-    isFuture(typingAt(branch, "first")) &&
-    isFuture(typingAt(branch, "last")) &&
-    every(boundsOf(branch).firstTyped, isFuture)
+    isFuture(typingAt(nodes, branch, FIRST)) &&
+    isFuture(typingAt(nodes, branch, LAST)) &&
+    isAllFuture(tree, branch, isFuture)
   );
 }
 
-function typingAt(branch: Branch, end: "first" | "last"): Step {
-  let node: AnyNode = branch;
-  while (isBranch(node)) node = node[end];
-  const { log, from, burst } = node as Piece;
-  return { author: log.author, step: from, burst };
+/** It stops at the first piece that is not, so only a branch that can be stepped over pays for bounds. */
+function isAllFuture(tree: PieceTree, node: AnyNode, isFuture: (step: Step) => boolean): boolean {
+  const { nodes } = tree;
+  if (!nodes.isBranch(node)) return isFuture(typingAt(nodes, node, FIRST));
+  for (let child = nodes.get(node, FIRST); !tree.hasBounds(node); child = nodes.get(child, NEXT)) {
+    if (!isAllFuture(tree, child, isFuture)) return false;
+    if (child === nodes.get(node, LAST)) break;
+  }
+  return every(tree.boundsOf(node).firstTyped, isFuture);
 }
 
-function boundsOf(branch: Branch): StepBounds {
-  if (branch.bounds) return branch.bounds;
-  const bounds = new StepBounds();
-  for (let node = branch.first; ; node = node.next as AnyNode) {
-    if (isBranch(node)) bounds.addAll(boundsOf(node));
-    else bounds.addPiece(node as Piece);
-    if (node === branch.last) break;
-  }
-  branch.bounds = bounds;
-  return bounds;
+function typingAt(nodes: Nodes, branch: Branch, end: typeof FIRST | typeof LAST): Step {
+  let node: AnyNode = branch;
+  while (nodes.isBranch(node)) node = nodes.get(node, end);
+  return {
+    author: nodes.logOf(node).author,
+    step: nodes.get(node, FROM),
+    burst: nodes.get(node, BURST),
+  };
 }
 
 function every(steps: ReadonlyMap<AuthorLog, Step>, test: (step: Step) => boolean): boolean {

@@ -1,6 +1,8 @@
 import { compareAuthors } from "../edit/author";
 import { rootDepth, SECTIONS } from "../edit/section";
-import type { AuthorLog, Span } from "../history/author-log";
+import type { AuthorLog } from "../history/author-log";
+import type { AuthorLogs } from "../history/author-logs";
+import { NO_LOG, SpanKind, type Spans } from "../history/spans";
 import type { PieceTree } from "./piece-tree";
 
 // A child is a 64-bit sort key: its parent's place among all authors' slots, its group under that
@@ -45,44 +47,52 @@ export class TreeWalk {
   readonly #stack: number[] = [];
   #top = 0;
 
-  /** Fills an empty `tree`. `spans` are those of `logs`, in the order of their arrival. */
-  static fill(tree: PieceTree, logs: readonly AuthorLog[], spans: readonly Span[]): void {
-    new TreeWalk(tree, logs, spans).#walk();
+  /** Fills an empty `tree`. */
+  static fill(tree: PieceTree, logs: AuthorLogs): void {
+    new TreeWalk(tree, logs.all, logs.spans).#walk();
   }
 
-  private constructor(tree: PieceTree, logs: readonly AuthorLog[], spans: readonly Span[]) {
+  private constructor(tree: PieceTree, logs: readonly AuthorLog[], spans: Spans) {
     this.#tree = tree;
     this.#logs = logs;
-    this.#spans = new Int32Array((spans.length + 1) * STRIDE);
+    this.#spans = new Int32Array((spans.count + 1) * STRIDE);
     const nextNumbers: number[] = [];
     let [place, number] = [SECTIONS.length as number, 0];
     for (const log of logs.toSorted((a, b) => compareAuthors(a.author, b.author))) {
       this.#firstPlaces[log.index] = place;
       nextNumbers[log.index] = number;
       place += log.characters.slots.count;
-      number += log.spans.length;
+      number += log.spanCount;
     }
+    // Each span adds a piece and cuts another, or cuts twice, and blocks cut long runs.
+    tree.reserve(2 * spans.count + (place >> 5));
     this.#children = this.#file(spans, nextNumbers);
     this.#findFirstChildren();
   }
 
   /** Fills in `#spans`, and returns the inserts, sorted under their parents. */
-  #file(spans: readonly Span[], nextNumbers: number[]): Uint32Array {
-    const children = new Uint32Array(2 * spans.length);
+  #file(spans: Spans, nextNumbers: number[]): Uint32Array {
+    const children = new Uint32Array(2 * spans.count);
     let count = 0;
-    for (const { log, start, end, burst, kind, target, targetStep } of spans) {
+    for (let span = 0; span < spans.count; span++) {
+      const log = this.#logs[spans.log(span)] as AuthorLog;
+      const start = spans.start(span);
       const number = (nextNumbers[log.index] as number)++;
       const at = number * STRIDE;
       this.#spans[at + AUTHOR] = log.index;
       const slot = log.characters.slots.slotOf(start);
       this.#spans[at + START] = slot;
-      this.#spans[at + END] = slot + end - start;
-      this.#spans[at + BURST] = burst;
-      if (kind !== "left" && kind !== "right") continue;
-      const group = kind === "left" ? LEFT_CHILD : target === log ? OWN_CHILD : OTHERS_CHILD;
-      const parent = target
-        ? (this.#firstPlaces[target.index] as number) + target.characters.slots.slotOf(targetStep)
-        : targetStep;
+      this.#spans[at + END] = slot + spans.end(span) - start;
+      this.#spans[at + BURST] = spans.burst(span);
+      if (!spans.isInsert(span)) continue;
+      const target = spans.target(span);
+      const isLeft = spans.kind(span) === SpanKind.LEFT;
+      const group = isLeft ? LEFT_CHILD : target === log.index ? OWN_CHILD : OTHERS_CHILD;
+      let parent = spans.targetStep(span);
+      if (target !== NO_LOG) {
+        const { slots } = (this.#logs[target] as AuthorLog).characters;
+        parent = (this.#firstPlaces[target] as number) + slots.slotOf(parent);
+      }
       const placeInGroup = group === OWN_CHILD ? PLACE_MASK - number : number;
       children[2 * count + HIGH] = parent;
       children[2 * count++ + LOW] = (group << GROUP_SHIFT) | placeInGroup;

@@ -1,4 +1,4 @@
-import type { Clock } from "../../../src/laptop";
+import type { Clock, LaptopOptions } from "../../../src/laptop";
 import type { Receiver } from "../../../src/laptop/connection/network";
 import { ByteWriter } from "../../../src/text";
 import type { Machine, Tab } from "./machine";
@@ -23,8 +23,9 @@ export class LaptopFixture implements Clock {
     return this.#calls.at(-1) as Call;
   }
 
-  tab(machine: Machine): Promise<Tab> {
+  tab(machine: Machine, options?: Partial<LaptopOptions>): Promise<Tab> {
     return machine.tab(undefined, {
+      ...options,
       clock: this,
       network: (url, receiver) => {
         const call = new Call(url, receiver);

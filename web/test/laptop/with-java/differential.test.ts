@@ -18,6 +18,7 @@ import {
   writeVersion,
 } from "../../../src/text";
 import { LAUNCHER } from "../../browser/support/cluster";
+import { beginBulkMerge } from "../../text/support/bulk";
 import { fromHex, toHex } from "../../text/support/golden";
 import {
   forged,
@@ -58,7 +59,7 @@ class JavaReplicas {
   }
 }
 
-/** Each writer has a replica in both languages, and each replica hears only from the other language. */
+/** Each writer has a replica in both languages, and each replica hears only from the other language: from some in bulk. */
 class TwinDesk {
   readonly replicas = AUTHORS.map(() => new Replica());
   readonly #carets = new Carets();
@@ -94,9 +95,9 @@ class TwinDesk {
     const replica = this.replicas[to] as Replica;
     const edits = lacking(replica, this.replicas[from] as Replica, maxWeight);
     const have = toHex(writeVersion(new ByteWriter(), replica.history.version()).toBytes());
-    for (const edit of await this.#same(from, { does: "give", bytes: have, maxWeight }, edits)) {
-      expect(replica.apply(edit).kind).toBe("applied");
-    }
+    const given = await this.#same(from, { does: "give", bytes: have, maxWeight }, edits);
+    if ((to + from) % 2 === 0) beginBulkMerge(replica, [given])();
+    else for (const edit of given) expect(replica.apply(edit).kind).toBe("applied");
     await this.#same(to, { does: "take", bytes: toHex(packBatch(edits)) }, []);
   }
 

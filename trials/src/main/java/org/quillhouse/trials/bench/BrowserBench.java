@@ -1,7 +1,9 @@
 package org.quillhouse.trials.bench;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
@@ -26,12 +28,13 @@ import tools.jackson.databind.JsonNode;
 /// `quillhouse bench browser`. The editor, in a real Chromium, joins `hot` as one more typist.
 @Command(
     name = "browser",
-    description = "The editor opens the big story and types in it, among 150 others and a merge.")
+    description = "The editor opens the big story and types in it, among 150 others and merges.")
 public final class BrowserBench extends ClusterBenchmark {
   private static final String USER = "journalist";
   private static final int KEYS_A_SECOND = 10;
   private static final int OPENING_SECONDS = 10;
   private static final int MERGING_SECONDS = 8;
+  private static final int CROWD_SECONDS = 15;
 
   /// The others type so much longer, so that a slow open is a miss and not a failure.
   private static final int SPARE_SECONDS = 12;
@@ -41,6 +44,12 @@ public final class BrowserBench extends ClusterBenchmark {
 
   @Option(names = "--marks", description = "How often the story has been formatted (20,000).")
   private int marks = 20_000;
+
+  @Option(names = "--crowd", description = "How many reporters then return together (50).")
+  private int crowdSize = 50;
+
+  @Option(names = "--backlog", description = "How they have typed: SCATTERED (default) or TYPED.")
+  private OfflineReporter.Backlog backlog = OfflineReporter.Backlog.SCATTERED;
 
   public BrowserBench() {
     options.tls = false;
@@ -59,18 +68,29 @@ public final class BrowserBench extends ClusterBenchmark {
       var reporter = new OfflineReporter(0);
       int offlineKeys = options.scaled(BigStory.OFFLINE_KEYS);
       reporter.typeOffline(testbed, run, offlineKeys);
+      List<OfflineReporter> crowd =
+          IntStream.rangeClosed(1, options.scaled(crowdSize))
+              .mapToObj(OfflineReporter::new)
+              .toList();
+      BoundedWaits.inParallel(
+          crowd,
+          Math.max(1, crowd.size()),
+          each -> each.typeOffline(testbed, run, offlineKeys, backlog));
       run.arrive();
       format(testbed, story);
       run.showCarets();
-      int seconds = OPENING_SECONDS + options.seconds() + MERGING_SECONDS;
+      int seconds = OPENING_SECONDS + options.seconds() + MERGING_SECONDS + CROWD_SECONDS;
       run.begin(seconds + SPARE_SECONDS);
 
       JsonNode first = browser.ask("open " + signInUrl, PATIENCE);
       run.sleepUntil(OPENING_SECONDS * 0.7);
       JsonNode again = browser.ask("open " + address, PATIENCE);
-      JsonNode steady = type(browser, options.seconds());
+      JsonNode steady = ask(browser, "type", options.seconds());
       reporter.laptop().thread().execute(reporter.laptop()::online);
-      JsonNode merging = type(browser, MERGING_SECONDS);
+      JsonNode merging = ask(browser, "type", MERGING_SECONDS);
+      crowd.forEach(each -> each.laptop().thread().execute(each.laptop()::online));
+      double returned = run.second();
+      JsonNode crowded = ask(browser, "merge", CROWD_SECONDS);
       if (run.second() > seconds + SPARE_SECONDS) {
         throw new BenchFailure(
             "the browser took so long that the others had stopped typing; its opens took "
@@ -79,8 +99,10 @@ public final class BrowserBench extends ClusterBenchmark {
                 + again);
       }
       run.end();
+      List<Double> saved =
+          BoundedWaits.forEach(crowd, Math.max(1, crowd.size()), OfflineReporter::saved);
 
-      int keys = KEYS_A_SECOND * (options.seconds() + MERGING_SECONDS);
+      int keys = KEYS_A_SECOND * (options.seconds() + MERGING_SECONDS + CROWD_SECONDS);
       BoundedWaits.until(
           () -> stepsOfUser(reporter.story(), Edit.Insert.class) >= keys,
           PATIENCE.toSeconds(),
@@ -91,11 +113,13 @@ public final class BrowserBench extends ClusterBenchmark {
               + stepsOfUser(reporter.story(), Edit.Annotation.class);
       run.answerCheck().expectSaved(story, USER, keys + others);
       run.answerCheck().expectSaved(story, reporter.user(), offlineKeys);
+      crowd.forEach(each -> run.answerCheck().expectSaved(story, each.user(), offlineKeys));
       run.answerCheck().expectEqual(reporter.story());
       run.answerCheck().checkAll();
       if (!browser.ask("text", PATIENCE).path("text").asString().equals(reporter.story().text())) {
         throw new BenchFailure("the browser's text differs from the cluster's");
       }
+      crowd.forEach(each -> each.laptop().stop().join());
       reporter.laptop().stop().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
 
       measurements.atMost(
@@ -104,6 +128,16 @@ public final class BrowserBench extends ClusterBenchmark {
           "opens, from its own copy", "ms", again.path("millis").asDouble(), 1_000.0);
       add(measurements, "typing: ", steady, 32.0);
       add(measurements, "during a merge: ", merging, null);
+      measurements.add(
+          "a crowd's backlogs: saved",
+          "ms",
+          1000 * (saved.stream().reduce(returned, Math::max) - returned));
+      measurements.atMost(
+          "a crowd's backlogs: shown",
+          "ms",
+          crowded.path("shownMillis").asDouble(),
+          backlog == OfflineReporter.Backlog.SCATTERED ? 3_000.0 : 1_500.0);
+      add(measurements, "during a crowd's merge: ", crowded, null);
     }
   }
 
@@ -134,9 +168,9 @@ public final class BrowserBench extends ClusterBenchmark {
             .sum());
   }
 
-  private JsonNode type(Chromium browser, int seconds) {
+  private JsonNode ask(Chromium browser, String verb, int seconds) {
     return browser.ask(
-        "type " + KEYS_A_SECOND * seconds + " " + options.seed(), PATIENCE.plusSeconds(seconds));
+        verb + " " + KEYS_A_SECOND * seconds + " " + options.seed(), PATIENCE.plusSeconds(seconds));
   }
 
   private static void add(

@@ -51,16 +51,31 @@ public final class OfflineReporter implements LaptopListener, StoryWatcher {
     return Objects.requireNonNull(story);
   }
 
-  /// Types `count` keys, each in a new place, so that no two merge into one edit.
+  /// Where a reporter's keys go.
+  public enum Backlog {
+    /// Each in a new place, so that no two merge into one edit.
+    SCATTERED,
+    /// In runs, as people type.
+    TYPED
+  }
+
   public boolean typeOffline(Testbed testbed, LoadRun of, int count) {
+    return typeOffline(testbed, of, count, Backlog.SCATTERED);
+  }
+
+  public boolean typeOffline(Testbed testbed, LoadRun of, int count, Backlog backlog) {
     laptop = testbed.start(user(), number, this).join();
     story = laptop().open(of.hotStory(0), this).join();
     laptop().offline();
     run = of;
     keys = count;
     var random = testbed.random(user());
+    var prose = new ProseGenerator(random);
     List<TypedSplice> typed =
-        BigStory.scatteredKeystrokes(random, new ProseGenerator(random), story().length(), count);
+        switch (backlog) {
+          case SCATTERED -> BigStory.scatteredKeystrokes(random, prose, story().length(), count);
+          case TYPED -> BigStory.keystrokes(random, prose, story().length(), count);
+        };
     return CompletableFuture.supplyAsync(() -> type(typed), laptop().thread()).join();
   }
 
