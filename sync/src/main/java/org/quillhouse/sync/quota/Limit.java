@@ -49,7 +49,7 @@ public enum Limit {
 
   long defaultFor(long heapBytes) {
     return switch (this) {
-      case CONNECTIONS -> 16_384;
+      case CONNECTIONS -> Math.max(16_384, heapBytes / (32 << 10));
       case LINKS -> heapBytes / (8 << 10);
       case STORY_BYTES -> heapBytes / 2;
       case KEPT_BYTES, INTAKE_BYTES -> heapBytes / 8;

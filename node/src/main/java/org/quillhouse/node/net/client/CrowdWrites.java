@@ -10,20 +10,20 @@ import java.util.function.LongSupplier;
 final class CrowdWrites {
   private static final long LEAST_SLICE_NANOS = 300_000;
 
-  private final ArrayDeque<Runnable> writes = new ArrayDeque<>();
+  private final ArrayDeque<LaptopSocket> writes = new ArrayDeque<>();
   private final Executor nextTurn;
   private final LongSupplier turnNanos;
   private boolean isScheduled;
 
-  /// @param turnNanos a slice may take this long, since a shorter one would make turns more
-  ///   frequent
+  /// @param turnNanos a slice may take this long, where a shorter one would make the core's turns
+  ///   more frequent
   CrowdWrites(Executor nextTurn, LongSupplier turnNanos) {
     this.nextTurn = nextTurn;
     this.turnNanos = turnNanos;
   }
 
-  void add(Runnable write) {
-    writes.add(write);
+  void add(LaptopSocket socket) {
+    writes.add(socket);
     schedule();
   }
 
@@ -37,7 +37,7 @@ final class CrowdWrites {
   private void writeSlice() {
     long endNanos = System.nanoTime() + Math.max(LEAST_SLICE_NANOS, turnNanos.getAsLong());
     do {
-      writes.remove().run();
+      writes.remove().onItsTurn();
     } while (!writes.isEmpty() && System.nanoTime() - endNanos < 0);
     isScheduled = false;
     schedule();

@@ -17,16 +17,20 @@ record PortLimits(
     long unsentBytes,
     int unauthenticatedMillis,
     int frameMillis) {
-  private static final int MAX_LAPTOPS = 16_384;
+  private static final int MAX_LAPTOPS = 49_152;
 
   /// Kept back for the disk, other nodes and ZooKeeper: a node that cannot open a file has failed.
   private static final int RESERVED_FILES = 1024;
 
   static PortLimits ofThisProcess() {
+    return forFiles(maxFiles());
+  }
+
+  static PortLimits forFiles(long maxFiles) {
     int connections =
         Math.clamp(
-            maxFiles() - RESERVED_FILES, 256, MAX_LAPTOPS + 2 * UnauthenticatedPool.MAX_CLIENTS);
-    int unauthenticated = Math.min(UnauthenticatedPool.MAX_CLIENTS, connections / 6);
+            maxFiles - RESERVED_FILES, 256, MAX_LAPTOPS + 2 * UnauthenticatedPool.MAX_CLIENTS);
+    int unauthenticated = Math.min(UnauthenticatedPool.MAX_CLIENTS, connections / 10);
     return new PortLimits(
         unauthenticated, connections - 2 * unauthenticated, 128 << 20, 10_000, 30_000);
   }

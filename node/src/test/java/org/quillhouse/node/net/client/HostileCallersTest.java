@@ -125,7 +125,7 @@ final class HostileCallersTest {
             quotas,
             drops);
     var limits = new PortLimits(UNAUTHENTICATED, 32, QUOTA_BYTES, NO_HURRY_MILLIS, NO_HURRY_MILLIS);
-    port = new PublicPort(core, plan, 1, limits);
+    port = new PublicPort(core, plan, 0, limits);
     port.listen(config.address());
   }
 

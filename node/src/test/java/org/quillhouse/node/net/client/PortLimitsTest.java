@@ -289,7 +289,7 @@ final class PortLimitsTest {
             drops);
     var limits =
         new PortLimits(UNAUTHENTICATED, LAPTOPS, unsentLimitBytes, timeoutMillis, timeoutMillis);
-    port = new PublicPort(core, plan, 1, limits);
+    port = new PublicPort(core, plan, 0, limits);
     port.listen(config.address());
   }
 

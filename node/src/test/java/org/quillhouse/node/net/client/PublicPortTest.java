@@ -47,8 +47,8 @@ import org.quillhouse.sync.quota.Quotas;
 /// The I/O loops and the core's loop on real sockets, with a test in the place of the core's
 /// decisions.
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-@ParameterizedClass(name = "after {0} others")
-@ValueSource(ints = {0, PublicPort.UNAUTHENTICATED_ON_THE_CORE})
+@ParameterizedClass(name = "with {0} I/O threads")
+@ValueSource(ints = {0, 2})
 final class PublicPortTest {
   private final List<Throwable> broken = new CopyOnWriteArrayList<>();
   private final CoreLoop core = new CoreLoop(broken::add);
@@ -58,10 +58,11 @@ final class PublicPortTest {
   private final RecordingReceiver ear = new RecordingReceiver();
   private final NodeConfig config;
   private final PublicPort port;
+  private final int ioThreads;
   private volatile Receiver receiver = ear;
 
-  /// @param others who came first, and may have filled the core's own I/O loop
-  PublicPortTest(int others, @TempDir Path dir) throws IOException {
+  PublicPortTest(int ioThreads, @TempDir Path dir) throws IOException {
+    this.ioThreads = ioThreads;
     config = TestConfigs.found(dir, false).getFirst();
     var echo =
         Route.open("/echo/{word}", request -> ApiResponse.text("<" + request.name("word") + ">"));
@@ -73,11 +74,8 @@ final class PublicPortTest {
             new AccessPolicy(ArchivingSnapshot.NONE),
             quotas);
     var plan = new PublicPort.Plan(null, router::serve, this::accept, quotas, drops);
-    port = new PublicPort(core, plan, 2, PortLimits.ofThisProcess());
+    port = new PublicPort(core, plan, ioThreads, PortLimits.ofThisProcess());
     port.listen(config.address());
-    for (int i = 0; i < others; i++) {
-      sockets.add(new Socket(config.address().host(), config.address().port()));
-    }
   }
 
   @AfterEach
@@ -95,10 +93,11 @@ final class PublicPortTest {
   }
 
   @Test
-  void aConnectionDoesNotWaitForACoreThatIsSpared() throws IOException {
+  void aRequestWaitsForTheCoreOnlyIfThereIsNoOtherThread() throws IOException {
     var mayGoOn = new CompletableFuture<String>();
-    port.spareTheCore(true);
-    core.execute(mayGoOn::join);
+    if (ioThreads > 0) {
+      core.execute(mayGoOn::join);
+    }
     try {
       Socket caller = open();
       String request = "GET /echo/hello HTTP/1.1\r\nConnection: close\r\n\r\n";
@@ -155,7 +154,8 @@ final class PublicPortTest {
   }
 
   @Test
-  void broadcastsKeepTheirPlaceAmongAConnectionsOtherMessagesUpToItsClose() throws Exception {
+  void broadcastsAndDeferredMessagesKeepTheirPlaceAmongAConnectionsOtherMessagesUpToItsClose()
+      throws Exception {
     Socket laptop = connect();
     laptop.getOutputStream().write(frame(0));
     Connection connection = accepted.take();
@@ -167,9 +167,25 @@ final class PublicPortTest {
     }
   }
 
+  @Test
+  void aDeferredMessageThatNothingFollowsStillArrives() throws Exception {
+    Socket laptop = connect();
+    laptop.getOutputStream().write(frame(0));
+    Connection connection = accepted.take();
+
+    for (int i = 0; i < 2; i++) {
+      byte[] message = {(byte) i};
+      core.execute(() -> connection.sendDeferred(message));
+
+      assertThat(laptop.getInputStream().readNBytes(3)).containsExactly(0x82, 1, i);
+    }
+  }
+
   private void sendOneInEachTurn(Connection connection, int number) {
-    if (number % 3 == 0) {
+    if (number % 5 == 0) {
       connection.send(new byte[] {(byte) number});
+    } else if (number % 3 == 0) {
+      connection.sendDeferred(new byte[] {(byte) number});
     } else {
       connection.broadcast(new byte[] {(byte) number});
     }
