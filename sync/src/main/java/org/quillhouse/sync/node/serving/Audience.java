@@ -31,7 +31,7 @@ import org.quillhouse.text.edit.Edit;
 /// acknowledgement at once, and every subscriber gets the edit through a [FanOut].
 public final class Audience implements FanOutTimer.Readers, EditSenders {
   /// Writing to so many laptops takes long enough to hold up a save.
-  private static final int CROWD = 32;
+  private static final int WRITTEN_IN_TURN = 32;
 
   private final Standbys standbys;
   private final LoadedStory story;
@@ -228,8 +228,8 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     replies.forget();
   }
 
-  boolean isCrowd() {
-    return toLaptops.readers() >= CROWD;
+  boolean writesInTurn() {
+    return toLaptops.readers() >= WRITTEN_IN_TURN;
   }
 
   byte[] encodeEdits(int subscriptionId, byte[] batch, List<Long> tags) {

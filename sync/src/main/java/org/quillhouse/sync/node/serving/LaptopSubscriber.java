@@ -69,6 +69,9 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   /// An offer on a watch may lie unread, as part of what any subscription costs.
   private static final int MAX_HEDGE_BYTES = 2 << 10;
 
+  /// A larger batch fills packets of its own, so waiting would only make its reader look behind.
+  private static final int MAX_DEFERRED_BYTES = 512;
+
   /// A laptop's connection, and the accounting of what its user takes of the node.
   public interface LaptopCaller extends Caller {
     Authenticator.Pass pass();
@@ -359,15 +362,27 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   @Override
   public boolean deliver(byte[] batch, List<Long> tags) {
+    return deliver(batch, tags, /* isNews= */ true);
+  }
+
+  /// A laptop is sent its own keys too, for their receipts and to keep its table of authors. Nobody
+  /// waits for those, so they share a packet with its next acknowledgement.
+  @Override
+  public boolean deliverFromOneAuthor(byte[] batch, List<Long> tags, Edit last) {
+    boolean isOwn = hasOffered && verified.count(last.author()) >= last.end();
+    return deliver(batch, tags, !isOwn || batch.length > MAX_DEFERRED_BYTES);
+  }
+
+  private boolean deliver(byte[] batch, List<Long> tags, boolean isNews) {
     ServedStory story = story();
     if (story == null || session.isBehind() || !session.hasRoomFor(batch.length)) {
       return false;
     }
     byte[] reply = story.audience().encodeEdits(id(), batch, tags);
-    if (story.audience().isCrowd()) {
+    if (isNews && story.audience().writesInTurn()) {
       session.broadcast(reply);
     } else {
-      session.send(reply, true);
+      session.send(reply, isNews);
     }
     return true;
   }
