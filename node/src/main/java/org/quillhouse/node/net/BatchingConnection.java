@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Connection;
 
-/// The sending half of any connection: gathers what the core sends during a turn, so that it leaves
+/// The sending half of a connection to a node, or inside this one: gathers what the core sends during a turn, so that it leaves
 /// in one write. Called on the core's thread, except for [#onTaken].
 public abstract class BatchingConnection implements Connection {
   protected final CoreLoop core;
@@ -18,7 +18,6 @@ public abstract class BatchingConnection implements Connection {
 
   private long sentBytes;
   private long flushedBytes;
-  private boolean isOnlyBroadcasts = true;
   private boolean urgent;
   private boolean deferred;
   private boolean ended;
@@ -29,11 +28,6 @@ public abstract class BatchingConnection implements Connection {
 
   /// Passes on a turn's messages. [#onTaken] must follow, once the network has them.
   public abstract void write(List<byte[]> messages, long bytes);
-
-  /// Like [#write], but other connections' writes may go first.
-  public void writeBroadcasts(List<byte[]> messages, long bytes) {
-    write(messages, bytes);
-  }
 
   /// Ends the socket, after a brief try at sending what was written.
   public abstract void hangUp();
@@ -50,12 +44,6 @@ public abstract class BatchingConnection implements Connection {
 
   @Override
   public final void send(byte[] message) {
-    isOnlyBroadcasts = false;
-    broadcast(message);
-  }
-
-  @Override
-  public final void broadcast(byte[] message) {
     if (enqueue(message)) {
       markUrgent();
     }
@@ -117,13 +105,7 @@ public abstract class BatchingConnection implements Connection {
       long bytes = sentBytes - flushedBytes;
       waiting = null;
       flushedBytes = sentBytes;
-      boolean mayYield = isOnlyBroadcasts;
-      isOnlyBroadcasts = true;
-      if (mayYield) {
-        writeBroadcasts(messages, bytes);
-      } else {
-        write(messages, bytes);
-      }
+      write(messages, bytes);
     }
   }
 
