@@ -24,6 +24,11 @@ public final class FanOutTimer {
       return count();
     }
 
+    /// See [CrowdNodes#CROWD_LAPTOPS].
+    default boolean isCrowd() {
+      return false;
+    }
+
     boolean hasUnsent();
 
     /// Sends one round of what is unsent.
@@ -59,7 +64,7 @@ public final class FanOutTimer {
   /// The leading home has sent, and will again in about `periodMillis`.
   public void onFlush(int periodMillis) {
     if (delayMillis > 0) {
-      int followMillis = PERIODS_TO_FOLLOW * Math.min(periodMillis, FanOutDelay.MAX_MILLIS);
+      int followMillis = PERIODS_TO_FOLLOW * Math.min(periodMillis, FanOutDelay.SEVERAL_CROWDS_MILLIS);
       followUntilMillis = clock.nowMillis() + followMillis;
       if (readers.hasUnsent()) {
         // This node may have far more readers than the leader, or be slower.
@@ -78,8 +83,9 @@ public final class FanOutTimer {
 
   private void send() {
     sentAtMillis = clock.nowMillis();
-    countedInRound = fanOutDelay.count(readers.count(), countedInRound);
-    delayMillis = fanOutDelay.delayMillis(readers.count(), readers.countOnAllNodes());
+    boolean isCrowd = readers.isCrowd();
+    countedInRound = fanOutDelay.count(readers.count(), isCrowd, countedInRound);
+    delayMillis = fanOutDelay.delayMillis(readers.count(), readers.countOnAllNodes(), isCrowd);
     readers.send();
     if (delayMillis > 0 && sentAtMillis >= followUntilMillis) {
       readers.lead(delayMillis);

@@ -1,5 +1,10 @@
 package org.quillhouse.sync.node.serving;
 
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.node.pacing.AudienceCensus;
+import org.quillhouse.sync.node.pacing.CrowdNodes;
+import org.quillhouse.sync.protocol.ClusterReply;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -33,6 +38,8 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   /// Writing to so many laptops takes long enough to hold up a save.
   private static final int WRITTEN_IN_TURN = 32;
 
+  private static final int LATELY_MILLIS = 5_000;
+
   private final Standbys standbys;
   private final LoadedStory story;
   private final Meters meters;
@@ -48,12 +55,18 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   private final FanOutTimer timer;
 
   private final SharedReplies replies;
+  private final Clock clock;
   private boolean nodesHaveIt;
+  private long batchedAtMillis = Long.MIN_VALUE / 2;
+
+  /// Made when first needed, since most stories have a few laptops on one node.
+  private @Nullable AudienceCensus census;
 
   /// @param hurry has the homes and this node save what is unsaved without delay
   public Audience(LoadedStory story, NodeContext context, Pacing pacing, Runnable hurry) {
     this.story = story;
     this.meters = context.meters();
+    this.clock = context.clock();
     this.replies = context.sharedReplies();
     this.pageChecks = pacing.pageChecks();
     this.standbys = new Standbys(story, context, pacing.reminders(), hurry);
@@ -111,6 +124,34 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
 
   public boolean hasNeedyLaptop() {
     return laptops.stream().anyMatch(laptop -> laptop.need() == Need.LAPTOP);
+  }
+
+  public boolean hasCensus() {
+    return census != null;
+  }
+
+  public AudienceCensus census() {
+    if (census == null) {
+      census = new AudienceCensus();
+    }
+    return census;
+  }
+
+  /// Whether the leading home has found enough readers to batch its sends, in the last seconds.
+  public boolean wasBatchedLately() {
+    return clock.nowMillis() - batchedAtMillis < LATELY_MILLIS;
+  }
+
+  /// Another node has `theirs` of the story's laptops, and asks about this one's.
+  public ClusterReply.AudienceSize onCounted(String node, int theirs) {
+    if (story.isHome()) {
+      census().onCount(node, theirs, clock.nowMillis());
+    }
+    return new ClusterReply.AudienceSize(story.id(), laptops.size(), counted());
+  }
+
+  private int counted() {
+    return census == null ? AudienceCensus.UNKNOWN : census.total(clock.nowMillis());
   }
 
   PageChecks pageChecks() {
@@ -199,6 +240,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   /// The home in `slot` has told this node to flush. Of two homes that both lead, the later one
   /// gives way.
   public void onFlush(int slot, int periodMillis) {
+    batchedAtMillis = clock.nowMillis();
     if (!story.isHome() || slot < story.shard().slot()) {
       meters.count(Meter.FLUSHES_TOTAL);
       timer.onFlush(periodMillis);
@@ -210,10 +252,16 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     return Math.max(toNodes.readers(), toLaptops.readers());
   }
 
-  /// An estimate, since a large audience is spread evenly over the nodes that follow it.
+  /// Until they are counted, a large audience is taken to be spread evenly over its nodes.
   @Override
   public int countOnAllNodes() {
-    return toLaptops.readers() * (1 + toNodes.readers());
+    int counted = counted();
+    return counted == AudienceCensus.UNKNOWN ? toLaptops.readers() * (1 + toNodes.readers()) : counted;
+  }
+
+  @Override
+  public boolean isCrowd() {
+    return counted() >= CrowdNodes.CROWD_LAPTOPS;
   }
 
   @Override
@@ -238,6 +286,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
 
   @Override
   public void lead(int periodMillis) {
+    batchedAtMillis = clock.nowMillis();
     if (story.isHome()) {
       nodes.forEach(subscriber -> subscriber.tellToFlush(periodMillis));
     }

@@ -72,6 +72,14 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   /// A larger batch fills packets of its own, so waiting would only make its reader look behind.
   private static final int MAX_DEFERRED_BYTES = 512;
 
+  private static final int TYPIST_MILLIS = 60_000;
+
+  /// Longer than the gap between two keys of a word.
+  private static final int PAUSE_MILLIS = 300;
+
+  private static final int LONGEST_WAIT_FOR_A_PAUSE_MILLIS = 3_000;
+  private static final int STEER_AGAIN_MILLIS = 10_000;
+
   /// A laptop's connection, and the accounting of what its user takes of the node.
   public interface LaptopCaller extends Caller {
     Authenticator.Pass pass();
@@ -122,6 +130,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   private long stepsAtOpening;
   private boolean hasOffered;
+  private long offeredAtMillis = Long.MIN_VALUE / 2;
+  private long steeredAtMillis = Long.MIN_VALUE / 2;
   private boolean hasReadOnWatch;
   private long versionBytes;
   private long tableBytes;
@@ -392,7 +402,10 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     if (access != null && access.takeIfOfLostList(request)) {
       return;
     }
-    hasOffered |= request instanceof Request.Offer;
+    if (request instanceof Request.Offer) {
+      hasOffered = true;
+      offeredAtMillis = context.clock().nowMillis();
+    }
     if (access != null && (request instanceof Request.Offer || request instanceof Request.Return)) {
       // Earlier edits go first if they can, so that later ones do not keep putting them off.
       handleEarlyRequests();
@@ -709,6 +722,33 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
               Objects.requireNonNull(access)::beforeTaking);
     }
     return returning.edits();
+  }
+
+  public boolean isTypist() {
+    return context.clock().nowMillis() - offeredAtMillis < TYPIST_MILLIS;
+  }
+
+  /// A laptop that has just ignored such advice probably cannot move.
+  public boolean mayBeSteered() {
+    return state() == State.LIVE && context.clock().nowMillis() - steeredAtMillis >= STEER_AGAIN_MILLIS;
+  }
+
+  /// Advises the laptop to move, at its next pause, so that no key and no upload is on its way.
+  public void steerTo(String node) {
+    steeredAtMillis = context.clock().nowMillis();
+    steerAtAPause(node);
+  }
+
+  private void steerAtAPause(String node) {
+    long now = context.clock().nowMillis();
+    if (!isOpen()) {
+      return;
+    }
+    if (now - offeredAtMillis >= PAUSE_MILLIS && !hasWaitingOffers() && held().isEmpty()) {
+      send(new Reply.Nearer(id(), node));
+    } else if (now - steeredAtMillis < LONGEST_WAIT_FOR_A_PAUSE_MILLIS) {
+      context.clock().schedule(PAUSE_MILLIS / 3, () -> steerAtAPause(node));
+    }
   }
 
   private void suggestNearerHome() {

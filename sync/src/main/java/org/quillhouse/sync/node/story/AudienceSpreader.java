@@ -3,70 +3,185 @@ package org.quillhouse.sync.node.story;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.quillhouse.sync.Member;
-import org.quillhouse.sync.node.cluster.Peer;
-import org.quillhouse.sync.node.cluster.Peers;
+import org.quillhouse.sync.node.cluster.Cluster;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.pacing.AudienceCensus;
+import org.quillhouse.sync.node.pacing.CrowdNodes;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
-import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.node.serving.Audience;
+import org.quillhouse.sync.node.serving.LaptopSubscriber;
+import java.util.function.IntConsumer;
 
-/// Evens out large audiences, which a failure leaves crowded on the racks that stayed up.
+/// Steers the laptops of a story that has too many for [HomeAffinity]. There are three rules:
 ///
-/// Each second, a node with many of a story's laptops asks one other node at random how many it
-/// has, and redirects a quarter of the difference. That node first loads the story and waits for a
-/// read quorum, and a slow answer is ignored. So laptops move only to a node that can serve them at
-/// once, and nobody moves while the cluster is overloaded. For the node's thread.
+/// 1. A crowd's typists belong on its homes, where a key takes the fewest messages.
+/// 2. Everybody belongs on the story's [CrowdNodes].
+/// 3. Among those, a node with far more than another passes it a quarter of the difference, as
+///    after a failure.
+///
+/// Each second, a node that serves such a story asks one other how many laptops it has: in turn the
+/// home that keeps the [AudienceCensus], and a node that it might pass some to. That node first
+/// loads the story and waits for a read quorum, and a slow answer moves nobody. So laptops move
+/// only to a node that can serve them at once, and nobody moves while the cluster is overloaded.
+/// For the node's thread.
 final class AudienceSpreader {
   private static final int LEAST_ON_GUEST = 24;
 
   /// Well above what [HomeAffinity] gathers on a home, so that the two do not undo each other.
   private static final int LEAST_ON_HOME = 3 * HomeAffinity.MAX_LAPTOPS_ON_HOME / 2;
 
+  /// For one answer. Many nodes may pass laptops to the same one, and each costs it a handshake.
+  private static final int MOST_TO_GATHER = 16;
+
+  private static final int MOST_TYPISTS_TO_GATHER = 6;
+
   private static final int PROMPT_MILLIS = 50;
 
   private final NodeContext context;
-  private final Peers peers;
+  private final Cluster cluster;
   private final StoryCache stories;
 
-  AudienceSpreader(NodeContext context, Peers peers, StoryCache stories) {
+  AudienceSpreader(NodeContext context, Cluster cluster, StoryCache stories) {
     this.context = context;
-    this.peers = peers;
+    this.cluster = cluster;
     this.stories = stories;
   }
 
   void sweep(HostedStory story) {
-    if (story.audience().laptops().size() < (story.isHome() ? LEAST_ON_HOME : LEAST_ON_GUEST)) {
+    Audience audience = story.audience();
+    int here = audience.laptops().size();
+    boolean isLarge = here >= LEAST_ON_GUEST || (here > 0 && audience.wasBatchedLately());
+    if (!isLarge && !audience.hasCensus()) {
       return;
     }
-    List<Member> members = peers.members();
-    String other = members.get(context.random().nextInt(members.size())).name();
-    if (peers.mayRedirectTo(other)) {
-      Peer peer = peers.get(other);
+    String keeper = keeperOf(story);
+    if (keeper.equals(context.name())) {
+      audience.census().keep(here, now());
+    }
+    if (!isLarge) {
+      return;
+    }
+    if (audience.census().isKeepersTurn() && !keeper.equals(context.name())) {
+      ask(story, keeper, _ -> {});
+      return;
+    }
+    List<String> takers = takersOf(story);
+    if (!takers.isEmpty()) {
+      String taker = takers.get(context.random().nextInt(takers.size()));
       String id = story.id();
-      long askedMillis = context.clock().nowMillis();
-      peer.countAudience(
-          id,
-          theirs -> {
-            if (context.clock().nowMillis() - askedMillis <= PROMPT_MILLIS) {
-              share(id, other, theirs);
-            }
-          });
+      long askedMillis = now();
+      ask(story, taker, theirs -> {
+        if (now() - askedMillis <= PROMPT_MILLIS) {
+          pass(id, taker, theirs);
+        }
+      });
     }
   }
 
-  private void share(String id, String other, int theirs) {
+  /// The nodes that this one might pass laptops to. Homes are there twice if typists should go.
+  private List<String> takersOf(HostedStory story) {
+    int total = story.audience().census().total(now());
+    var takers = new ArrayList<String>();
+    if (!typistsToGather(story, total).isEmpty()) {
+      takers.addAll(homesOf(story));
+    }
+    if (total > HomeAffinity.MAX_LAPTOPS_ON_HOME && (isOutside(story, total) || hasMany(story))) {
+      takers.addAll(crowdNodes(story, total));
+    }
+    takers.removeIf(node -> !cluster.peers().mayRedirectTo(node));
+    return takers;
+  }
+
+  /// @param then gets how many laptops `other` has
+  private void ask(HostedStory story, String other, IntConsumer then) {
+    AudienceCensus census = story.audience().census();
+    boolean isKeeper = other.equals(keeperOf(story));
+    cluster
+        .peer(other)
+        .countAudience(
+            story.id(),
+            story.audience().laptops().size(),
+            answer -> {
+              if (isKeeper) {
+                census.onTotal(answer.onAllNodes(), now());
+              }
+              then.accept(answer.laptops());
+            });
+  }
+
+  private void pass(String id, String other, int theirs) {
     HostedStory story = stories.find(id);
-    if (story == null) {
+    int total = story == null ? AudienceCensus.UNKNOWN : story.audience().census().total(now());
+    if (story == null || total == AudienceCensus.UNKNOWN) {
       return;
     }
-    var laptops = new ArrayList<>(story.audience().laptops());
-    int difference = laptops.size() - theirs;
-    if (difference > laptops.size() / 3) {
-      // At random, since some laptops cannot move, and would otherwise be asked every time.
-      Collections.shuffle(laptops, context.random());
-      laptops
-          .subList(0, difference / 4)
-          .forEach(laptop -> laptop.send(new Reply.Nearer(laptop.id(), other)));
+    // A story in which most people type must not all end up on three nodes.
+    int share = Math.max(total / crowdNodes(story, total).size(), CrowdNodes.LAPTOPS_A_NODE);
+    int room = 2 * share - theirs;
+    boolean isToHome = homesOf(story).contains(other);
+    if (isToHome) {
+      advise(typistsToGather(story, total), Math.min(room, MOST_TYPISTS_TO_GATHER), other);
     }
+    int here = story.audience().laptops().size();
+    var movable = new ArrayList<>(story.audience().laptops());
+    // A typist who went to a guest would only have to move again.
+    boolean typistsStay = !isToHome && total >= CrowdNodes.CROWD_LAPTOPS;
+    if (isOutside(story, total)) {
+      movable.removeIf(laptop -> !laptop.mayBeSteered());
+      advise(movable, Math.min(room, MOST_TO_GATHER), other);
+    } else if (hasMany(story) && here - theirs > here / 3) {
+      movable.removeIf(laptop -> !laptop.mayBeSteered() || (typistsStay && laptop.isTypist()));
+      advise(movable, (here - theirs) / 4, other);
+    }
+  }
+
+  private static boolean hasMany(HostedStory story) {
+    return story.audience().laptops().size() >= (story.isHome() ? LEAST_ON_HOME : LEAST_ON_GUEST);
+  }
+
+  private List<LaptopSubscriber> typistsToGather(HostedStory story, int total) {
+    return story.isHome() || total < CrowdNodes.CROWD_LAPTOPS
+        ? List.of()
+        : story.audience().laptops().stream()
+            .filter(laptop -> laptop.isTypist() && laptop.mayBeSteered())
+            .toList();
+  }
+
+  private void advise(List<LaptopSubscriber> laptops, int most, String node) {
+    var chosen = new ArrayList<>(laptops);
+    Collections.shuffle(chosen, context.random());
+    chosen.subList(0, Math.clamp(most, 0, chosen.size())).forEach(laptop -> laptop.steerTo(node));
+  }
+
+  /// The margin keeps an audience that hovers at a limit from filling and emptying the last triple.
+  private boolean isOutside(HostedStory story, int total) {
+    return !crowdNodes(story, total + total / 5).contains(context.name());
+  }
+
+  private List<String> crowdNodes(HostedStory story, int total) {
+    return CrowdNodes.of(
+        total,
+        context.shards().of(story.id()),
+        context.shards().count(),
+        shard -> cluster.shard(shard).placement().names());
+  }
+
+  private List<String> homesOf(HostedStory story) {
+    return cluster.shard(context.shards().of(story.id())).placement().names();
+  }
+
+  /// The first home that answers.
+  private String keeperOf(HostedStory story) {
+    List<String> homes = homesOf(story);
+    for (String home : homes) {
+      if (home.equals(context.name()) || cluster.peer(home).isAnswering()) {
+        return home;
+      }
+    }
+    return homes.getFirst();
+  }
+
+  private long now() {
+    return context.clock().nowMillis();
   }
 }

@@ -10,28 +10,42 @@ class FanOutDelayTest {
 
   private final SaveLatency saveLatency = new SaveLatency();
   private final FanOutDelay fanOutDelay = new FanOutDelay(10, saveLatency);
-  private final long quickDelay = fanOutDelay.delayMillis(CROWD, CROWD);
+  private final long quickDelay = fanOutDelay.delayMillis(CROWD, CROWD, false);
 
   @Test
   void spreadingACrowdOverMoreNodesMakesItsBatchesNoSmaller() {
-    assertThat(fanOutDelay.delayMillis(CROWD, 30 * CROWD))
+    assertThat(fanOutDelay.delayMillis(CROWD, 30 * CROWD, false))
         .isEqualTo(15)
-        .isEqualTo(fanOutDelay.delayMillis(10 * CROWD, 30 * CROWD));
+        .isEqualTo(fanOutDelay.delayMillis(10 * CROWD, 30 * CROWD, false));
   }
 
   @Test
   void aCrowdIsServedLessOftenWhileSavesAreSlow() {
     saveEachMillisecond(20);
-    assertThat(fanOutDelay.delayMillis(CROWD, CROWD)).isEqualTo(30);
+    assertThat(fanOutDelay.delayMillis(CROWD, CROWD, false)).isEqualTo(30);
 
     saveEachMillisecond(1);
-    assertThat(fanOutDelay.delayMillis(CROWD, CROWD)).isEqualTo(quickDelay);
+    assertThat(fanOutDelay.delayMillis(CROWD, CROWD, false)).isEqualTo(quickDelay);
+  }
+
+  @Test
+  void crowdsAreSentToEveryFiftyMillisecondsOnlyWhileTheNodeHasSeveralThatAreBusy() {
+    fanOutDelay.count(CROWD, true, 0);
+    fanOutDelay.count(CROWD, true, 0);
+    fanOutDelay.tick();
+    assertThat(fanOutDelay.delayMillis(CROWD, 30 * CROWD, true)).isEqualTo(50);
+    assertThat(fanOutDelay.delayMillis(CROWD, CROWD, false)).isEqualTo(4);
+
+    fanOutDelay.count(CROWD, true, fanOutDelay.count(CROWD, true, 0));
+    fanOutDelay.count(CROWD, false, 0);
+    fanOutDelay.tick();
+    assertThat(fanOutDelay.delayMillis(CROWD, 30 * CROWD, true)).isEqualTo(15);
   }
 
   @Test
   void aFewReadersNeverWait() {
     saveEachMillisecond(20);
-    assertThat(fanOutDelay.delayMillis(3, 3)).isZero();
+    assertThat(fanOutDelay.delayMillis(3, 3, false)).isZero();
   }
 
   @Test
@@ -39,7 +53,7 @@ class FanOutDelayTest {
     for (int edit = 0; edit < 40_000; edit++) {
       saveLatency.onSaved(1_000, 130);
     }
-    assertThat(fanOutDelay.delayMillis(CROWD, CROWD)).isEqualTo(quickDelay);
+    assertThat(fanOutDelay.delayMillis(CROWD, CROWD, false)).isEqualTo(quickDelay);
   }
 
   @Test
@@ -48,7 +62,7 @@ class FanOutDelayTest {
     for (int tick = 0; tick < 30_000 / NodeContext.TICK_MILLIS; tick++) {
       saveLatency.tick();
     }
-    assertThat(fanOutDelay.delayMillis(CROWD, CROWD)).isEqualTo(quickDelay);
+    assertThat(fanOutDelay.delayMillis(CROWD, CROWD, false)).isEqualTo(quickDelay);
   }
 
   private void saveEachMillisecond(int waitedMillis) {
