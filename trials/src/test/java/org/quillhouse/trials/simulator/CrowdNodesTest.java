@@ -60,6 +60,20 @@ class CrowdNodesTest {
     crowd.assertAllHaveEveryKey();
   }
 
+  @Test
+  void aStoryWithFiveLaptopsOnEachOfThreeNodesGathersOnOne() {
+    var cluster = new UncheckedCluster(3, 512 << 20);
+    var laptops = new ArrayList<Laptop>();
+    for (int i = 0; i < 15; i++) {
+      laptops.add(cluster.laptop("user" + i, cluster.servers.get(i % 3), false));
+      laptops.getLast().open(STORY);
+    }
+
+    cluster.pass(5_000);
+
+    assertThat(laptops.stream().map(it -> it.links.getLast()).distinct()).hasSize(1);
+  }
+
   private static Cost costAmong(int nodes) {
     var crowd = new Crowd(nodes);
     UncheckedCluster cluster = crowd.cluster;

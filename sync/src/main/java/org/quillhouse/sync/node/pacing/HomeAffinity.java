@@ -21,9 +21,9 @@ public final class HomeAffinity {
 
   public static final int MAX_LAPTOPS_ON_HOME = 64;
 
-  /// Nodes decide independently and on stale reports, so only a node with at most this many of the
-  /// story's laptops redirects them.
-  private static final int MAX_LAPTOPS_TO_REDIRECT = 3;
+  /// Nodes decide independently and on stale reports, so a node redirects its laptops only if
+  /// as many from every node would fit on the home, or if it has at most this many.
+  private static final int FEW_LAPTOPS = 3;
 
   private HomeAffinity() {}
 
@@ -35,9 +35,10 @@ public final class HomeAffinity {
       String story,
       String self,
       int laptopsHere,
+      int clusterSize,
       List<String> homes,
       Function<String, OptionalInt> laptopsOn) {
-    if (laptopsHere > MAX_LAPTOPS_TO_REDIRECT) {
+    if (laptopsHere > Math.max(FEW_LAPTOPS, MAX_LAPTOPS_ON_HOME / clusterSize)) {
       return Optional.empty();
     }
     for (String home : inOrder(story, homes)) {
@@ -57,7 +58,7 @@ public final class HomeAffinity {
       int laptopsHere,
       List<String> homes,
       Function<String, OptionalInt> laptopsOn) {
-    return laptopsHere > (isHome ? MAX_LAPTOPS_ON_HOME : MAX_LAPTOPS_TO_REDIRECT)
+    return laptopsHere > (isHome ? MAX_LAPTOPS_ON_HOME : FEW_LAPTOPS)
         || homes.stream().anyMatch(home -> laptopsOn.apply(home).orElse(0) >= MAX_LAPTOPS_ON_HOME);
   }
 

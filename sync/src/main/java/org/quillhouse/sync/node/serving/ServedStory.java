@@ -186,6 +186,7 @@ public final class ServedStory {
         loaded.id(),
         context.name(),
         laptops,
+        peers.members().size(),
         loaded.shard().placement().names(),
         home ->
             home.equals(context.name()) && sync.isInSync()
