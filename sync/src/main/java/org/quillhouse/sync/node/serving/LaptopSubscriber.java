@@ -54,15 +54,6 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   /// The same for one that was denied, in case its user has been added since.
   private static final int DENIED_MILLIS = 1_500;
 
-  /// What a decoded author takes beyond its bytes in a message, and what one in a table may take.
-  private static final int AUTHOR_BYTES = 104;
-
-  private static final int TABLE_AUTHOR_BYTES = 256;
-
-  /// A subscription may verify the steps of so many authors uncounted, so that typing never depends
-  /// on the quota.
-  private static final int UNCOUNTED_AUTHORS = 4;
-
   /// A laptop sends standalone offers long before its table has this many.
   private static final int MAX_TABLE_AUTHORS = 10_000;
 
@@ -72,13 +63,15 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   /// A larger batch fills packets of its own, so waiting would only make its reader look behind.
   private static final int MAX_DEFERRED_BYTES = 512;
 
-  private static final int TYPIST_MILLIS = 60_000;
-
-  /// Longer than the gap between two keys of a word.
-  private static final int PAUSE_MILLIS = 300;
-
-  private static final int LONGEST_WAIT_FOR_A_PAUSE_MILLIS = 3_000;
-  private static final int STEER_AGAIN_MILLIS = 10_000;
+  /// What the laptop uses the subscription for.
+  private enum Role {
+    /// It has the story open here.
+    READER,
+    /// It has the story open on another node, and [Standbys] serves it if that fails.
+    STANDBY,
+    /// It sends edits, and is sent none, as a script's write does.
+    WRITER
+  }
 
   /// A laptop's connection, and the accounting of what its user takes of the node.
   public interface LaptopCaller extends Caller {
@@ -115,7 +108,9 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     void release(long keptBytes);
   }
 
-  /// On a watch, the node where the laptop has the story open.
+  private final Role role;
+
+  /// For a standby, the node where the laptop has the story open.
   private final @Nullable String standbyFor;
 
   private final LaptopCaller session;
@@ -124,18 +119,12 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   private final StoryNeeds needs;
   private final VerifiedSteps verified = new VerifiedSteps();
   private final AuthorTable offerAuthors = new AuthorTable();
-
-  /// The last step of each author that the laptop had at opening, if that was not saved here.
-  private List<Id> unknownSteps = List.of();
-
+  private final SubscriptionMemory memory;
+  private final Steering steering;
+  private LostSteps lostSteps = LostSteps.NONE;
   private long stepsAtOpening;
   private boolean hasOffered;
-  private long offeredAtMillis = Long.MIN_VALUE / 2;
-  private long steeredAtMillis = Long.MIN_VALUE / 2;
   private boolean hasReadOnWatch;
-  private long versionBytes;
-  private long tableBytes;
-  private long verifiedBytes;
 
   /// What the laptop last said of a large transaction, and what it had said before the offer that
   /// is being taken.
@@ -164,6 +153,9 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     this.context = context;
     this.quotas = quotas;
     this.needs = needs;
+    role = standbyFor == null ? Role.READER : standbyFor.isEmpty() ? Role.WRITER : Role.STANDBY;
+    memory = new SubscriptionMemory(session);
+    steering = new Steering(this, context);
   }
 
   @Override
@@ -176,8 +168,13 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     return false;
   }
 
+  /// Whether it began with a `Watch`, as a standby's and a writer's do.
   public boolean isStandby() {
-    return standbyFor != null;
+    return role != Role.READER;
+  }
+
+  public Steering steering() {
+    return steering;
   }
 
   @Override
@@ -219,13 +216,11 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   /// subscription.
   public boolean tryKeepVersion(int messageBytes) {
     Version version = versionAtOpening();
-    long bytes = version.isEmpty() ? 0 : messageBytes + AUTHOR_BYTES * version.stream().count();
-    if (bytes > 0 && !session.tryKeep(bytes)) {
+    if (!memory.tryKeepVersion(version, messageBytes)) {
       decline(Limit.KEPT_BYTES);
       return false;
     }
     stepsAtOpening = version.stream().mapToLong(Map.Entry::getValue).sum();
-    versionBytes = bytes;
     return true;
   }
 
@@ -244,7 +239,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     story.checked().add(check);
     // Some may have come while the story was loading.
     check.onEdits();
-    if (onlyOffers() && check.takesRequests()) {
+    if (role == Role.WRITER && check.takesRequests()) {
       watch(story);
     } else if (isStandby()) {
       // It may be sent edits, so its access is decided as a reader's is (R20).
@@ -275,7 +270,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       return false;
     }
     // Most offers on a watch are never read, so Standbys asks for those that are.
-    return (isStandby() && !onlyOffers()) || access.mayTakeEdits();
+    return role == Role.STANDBY || access.mayTakeEdits();
   }
 
   /// See [SubscriptionAccess#awaitsItsBeginning].
@@ -315,13 +310,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   }
 
   private void onReadQuorum(ServedStory story) {
-    unknownSteps =
-        versionAtOpening().stream()
-            .filter(steps -> steps.getValue() > story.replica().saved().count(steps.getKey()))
-            // An access record that is still lacked here is one that an admin has accounted for.
-            .filter(steps -> !steps.getKey().user().equals(Names.ACCESS_USER))
-            .map(steps -> new Id(steps.getKey(), steps.getValue() - 1))
-            .toList();
+    lostSteps = LostSteps.of(versionAtOpening(), story.replica().saved());
     whenCurrent.run();
     startCatchUp(story, new ReceiptIssuer(storyId(), story.replica(), context.signer()));
   }
@@ -346,8 +335,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   @Override
   void onCaughtUp(ServedStory story) {
-    session.release(versionBytes);
-    versionBytes = 0;
+    memory.releaseVersion();
     verified.keepOnly(story.replica());
     if (!tryKeepAuthors(0)) {
       decline(Limit.KEPT_BYTES);
@@ -355,10 +343,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     }
     tellWhatIsLost(story);
     story.audience().goLive(this);
-    // At a random moment, so that laptops that failed over together do not all move again together.
-    long waitMillis =
-        context.random().nextLong(HomeAffinity.AFTER_MILLIS, 2L * HomeAffinity.AFTER_MILLIS);
-    context.clock().schedule(waitMillis, this::suggestNearerHome);
+    steering.onLive();
   }
 
   /// Sends a standalone batch on a watch. The first makes it a read, which the audit must show.
@@ -404,7 +389,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     }
     if (request instanceof Request.Offer) {
       hasOffered = true;
-      offeredAtMillis = context.clock().nowMillis();
+      steering.onOffer();
     }
     if (access != null && (request instanceof Request.Offer || request instanceof Request.Return)) {
       // Earlier edits go first if they can, so that later ones do not keep putting them off.
@@ -432,12 +417,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     }
   }
 
-  private boolean onlyOffers() {
-    return "".equals(standbyFor);
-  }
-
   private void onHedge(ServedStory story, Request.Offer offer) {
-    if (onlyOffers()) {
+    if (role == Role.WRITER) {
       story.audience().standbys().wake();
       onOffer(story, offer);
     } else if (!offer.standalone()
@@ -486,7 +467,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     if (offerAuthors.size() > MAX_TABLE_AUTHORS) {
       throw new MalformedException("too many authors on one subscription");
     }
-    if (!tryKeepTable()) {
+    if (!memory.tryKeepTable(offerAuthors.size())) {
+      decline(Limit.KEPT_BYTES);
       return;
     }
     CheckedBatch batch = CheckedBatch.of(edits, context.checksum());
@@ -524,8 +506,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   private void save(ServedStory story, CheckedBatch batch) {
     List<Edit> edits = batch.edits();
-    if (isStandby()
-        && !onlyOffers()
+    if (role == Role.STANDBY
         && !edits.isEmpty()
         && tryKeepAuthor(edits.getFirst().author())) {
       // It begins at the first unacknowledged step, so it vouches for the rest as an Open does.
@@ -641,7 +622,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     if (access != null) {
       access.release();
     }
-    session.release(versionBytes + tableBytes + verifiedBytes);
+    memory.releaseAll();
     if (returning != null) {
       returning.release();
       returning = null;
@@ -662,46 +643,18 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     story.loaded().residency().use();
   }
 
-  /// The first author is part of what any subscription costs, so that typing never depends on the
-  /// quota.
-  private boolean tryKeepTable() {
-    long more = TABLE_AUTHOR_BYTES * (offerAuthors.size() - 1L) - tableBytes;
-    if (more > 0 && !session.tryKeep(more)) {
-      decline(Limit.KEPT_BYTES);
-      return false;
-    }
-    tableBytes += Math.max(0, more);
-    return true;
-  }
-
   @Override
   public boolean tryKeepAuthor(Author author) {
     return tryKeepAuthors(verified.count(author) > 0 ? 0 : 1);
   }
 
   private boolean tryKeepAuthors(int newcomers) {
-    long authors = (long) verified.size() + newcomers - UNCOUNTED_AUTHORS;
-    long more = TABLE_AUTHOR_BYTES * authors - verifiedBytes;
-    if (more > 0 && isOpen()) {
-      if (!session.tryKeep(more)) {
-        return false;
-      }
-      verifiedBytes += more;
-    }
-    return true;
+    return !isOpen() || memory.tryKeepVerified(verified.size() + newcomers);
   }
 
-  /// A laptop names only steps that were once saved, and the read quorum has brought all that still
-  /// are (R10). So a node that is merely behind never says this.
   private void tellWhatIsLost(ServedStory story) {
-    var firstLacked = new ArrayList<Id>(0);
-    for (Id last : unknownSteps) {
-      int saved = story.replica().saved().count(last.author());
-      if (saved <= last.number()) {
-        firstLacked.add(new Id(last.author(), saved));
-      }
-    }
-    unknownSteps = List.of();
+    List<Id> firstLacked = lostSteps.firstLackedBy(story.replica().saved());
+    lostSteps = LostSteps.NONE;
     if (!firstLacked.isEmpty()) {
       send(new Reply.Lacks(id(), firstLacked));
     }
@@ -722,45 +675,5 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
               Objects.requireNonNull(access)::beforeTaking);
     }
     return returning.edits();
-  }
-
-  public boolean isTypist() {
-    return context.clock().nowMillis() - offeredAtMillis < TYPIST_MILLIS;
-  }
-
-  /// A laptop that has just ignored such advice probably cannot move.
-  public boolean mayBeSteered() {
-    return state() == State.LIVE && context.clock().nowMillis() - steeredAtMillis >= STEER_AGAIN_MILLIS;
-  }
-
-  /// Advises the laptop to move, at its next pause, so that no key and no upload is on its way.
-  public void steerTo(String node) {
-    steeredAtMillis = context.clock().nowMillis();
-    steerAtAPause(node);
-  }
-
-  private void steerAtAPause(String node) {
-    long now = context.clock().nowMillis();
-    if (!isOpen()) {
-      return;
-    }
-    if (now - offeredAtMillis >= PAUSE_MILLIS && !hasWaitingOffers() && held().isEmpty()) {
-      send(new Reply.Nearer(id(), node));
-    } else if (now - steeredAtMillis < LONGEST_WAIT_FOR_A_PAUSE_MILLIS) {
-      context.clock().schedule(PAUSE_MILLIS / 3, () -> steerAtAPause(node));
-    }
-  }
-
-  private void suggestNearerHome() {
-    ServedStory story = story();
-    if (isOpen() && story != null) {
-      Optional<String> home = story.nearerHome();
-      if (home.isPresent()) {
-        send(new Reply.Nearer(id(), home.get()));
-      } else if (!story.loaded().isHome()) {
-        // Only now does a guest know whether the story has a crowd.
-        tellHomes();
-      }
-    }
   }
 }

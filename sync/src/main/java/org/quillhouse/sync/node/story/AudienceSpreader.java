@@ -1,5 +1,7 @@
 package org.quillhouse.sync.node.story;
 
+import java.util.stream.Collectors;
+import org.quillhouse.sync.node.serving.Steering;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -123,14 +125,13 @@ final class AudienceSpreader {
       advise(typistsToGather(story, total), Math.min(room, MOST_TYPISTS_TO_GATHER), other);
     }
     int here = story.audience().laptops().size();
-    var movable = new ArrayList<>(story.audience().laptops());
+    List<Steering> movable = movableOf(story);
     // A typist who went to a guest would only have to move again.
     boolean typistsStay = !isToHome && total >= CrowdNodes.CROWD_LAPTOPS;
     if (isOutside(story, total)) {
-      movable.removeIf(laptop -> !laptop.mayBeSteered());
       advise(movable, Math.min(room, MOST_TO_GATHER), other);
     } else if (hasMany(story) && here - theirs > here / 3) {
-      movable.removeIf(laptop -> !laptop.mayBeSteered() || (typistsStay && laptop.isTypist()));
+      movable.removeIf(laptop -> typistsStay && laptop.isTypist());
       advise(movable, (here - theirs) / 4, other);
     }
   }
@@ -139,15 +140,20 @@ final class AudienceSpreader {
     return story.audience().laptops().size() >= (story.isHome() ? LEAST_ON_HOME : LEAST_ON_GUEST);
   }
 
-  private List<LaptopSubscriber> typistsToGather(HostedStory story, int total) {
+  private List<Steering> typistsToGather(HostedStory story, int total) {
     return story.isHome() || total < CrowdNodes.CROWD_LAPTOPS
         ? List.of()
-        : story.audience().laptops().stream()
-            .filter(laptop -> laptop.isTypist() && laptop.mayBeSteered())
-            .toList();
+        : movableOf(story).stream().filter(Steering::isTypist).toList();
   }
 
-  private void advise(List<LaptopSubscriber> laptops, int most, String node) {
+  private static List<Steering> movableOf(HostedStory story) {
+    return story.audience().laptops().stream()
+        .map(LaptopSubscriber::steering)
+        .filter(Steering::isPossible)
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private void advise(List<Steering> laptops, int most, String node) {
     var chosen = new ArrayList<>(laptops);
     Collections.shuffle(chosen, context.random());
     chosen.subList(0, Math.clamp(most, 0, chosen.size())).forEach(laptop -> laptop.steerTo(node));
