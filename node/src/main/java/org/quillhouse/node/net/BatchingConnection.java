@@ -6,8 +6,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Connection;
 
-/// The sending half of a connection to a node, or inside this one: gathers what the core sends during a turn, so that it leaves
-/// in one write. Called on the core's thread, except for [#onTaken].
+/// The sending half of a connection to a node, or inside this one: gathers what the core sends
+/// during a turn, so that it leaves in one write. Called on the core's thread, except for
+/// [#onTaken].
 public abstract class BatchingConnection implements Connection {
   protected final CoreLoop core;
 

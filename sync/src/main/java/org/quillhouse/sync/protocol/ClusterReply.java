@@ -32,7 +32,9 @@ public sealed interface ClusterReply extends Reply.ToNode {
   record Fullness(int eighths) implements ClusterReply {}
 
   /// Answers a [ClusterRequest.CountAudience]: so many laptops have the story open on this node.
-  record AudienceSize(String story, int laptops) implements ClusterReply {}
+  ///
+  /// @param onAllNodes the same for the whole cluster, or 0 if that is not known
+  record AudienceSize(String story, int laptops, int onAllNodes) implements ClusterReply {}
 
   /// Answers a [ClusterRequest.CheckStory]: this node's replica is complete, and the story loads
   /// from it.

@@ -103,10 +103,11 @@ final class ClusterReplyCodec {
         out.writeByte(STORY_LOADS);
         out.writeString(story);
       }
-      case AudienceSize(String story, int laptops) -> {
+      case AudienceSize(String story, int laptops, int onAllNodes) -> {
         out.writeByte(AUDIENCE_SIZE);
         out.writeString(story);
         out.writeVarint(laptops);
+        out.writeVarint(onAllNodes);
       }
       case Registered registered -> {
         begin(out, REGISTERED, registered.shard());
@@ -171,7 +172,7 @@ final class ClusterReplyCodec {
       case COVERED -> new Covered(readShard(in), in.readInt());
       case HOLDS -> new Holds(readShard(in), in.readLong());
       case STORY_LOADS -> new StoryLoads(in.readString());
-      case AUDIENCE_SIZE -> new AudienceSize(in.readString(), in.readInt());
+      case AUDIENCE_SIZE -> new AudienceSize(in.readString(), in.readInt(), in.readInt());
       default -> throw new MalformedException("unknown kind of reply: " + tag);
     };
   }

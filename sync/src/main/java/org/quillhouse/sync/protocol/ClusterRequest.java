@@ -37,7 +37,9 @@ public sealed interface ClusterRequest extends Request.FromNode {
   record TellSignedOff(String story) implements ClusterRequest {}
 
   /// Asks for a [ClusterReply.AudienceSize], once the node could answer an open of the story.
-  record CountAudience(String story) implements ClusterRequest {}
+  ///
+  /// @param laptops how many have it open on the sender
+  record CountAudience(String story, int laptops) implements ClusterRequest {}
 
   /// Asks for a [ClusterReply.StoryLoads]. The sender's own copy of the story does not load, or the
   /// one that it got in a range did not match its digest (R4).

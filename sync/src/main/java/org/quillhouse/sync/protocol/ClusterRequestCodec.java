@@ -71,9 +71,10 @@ final class ClusterRequestCodec {
         out.writeByte(CHECK_STORY);
         out.writeString(story);
       }
-      case CountAudience(String story) -> {
+      case CountAudience(String story, int laptops) -> {
         out.writeByte(COUNT_AUDIENCE);
         out.writeString(story);
+        out.writeVarint(laptops);
       }
       case ListBucket(int shard, int bucket) -> {
         begin(out, LIST_BUCKET, shard);
@@ -150,7 +151,7 @@ final class ClusterRequestCodec {
       case COVER -> new Cover(readShard(in), in.readLong(), in.readInt());
       case HANDOVER -> new Handover(readShard(in), in.readLong());
       case CHECK_STORY -> new CheckStory(in.readString());
-      case COUNT_AUDIENCE -> new CountAudience(in.readString());
+      case COUNT_AUDIENCE -> new CountAudience(in.readString(), in.readInt());
       case TELL_SIGNED_OFF -> new TellSignedOff(in.readString());
       default -> throw new MalformedException("unknown kind of request: " + tag);
     };

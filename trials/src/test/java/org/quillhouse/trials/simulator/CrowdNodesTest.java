@@ -1,10 +1,8 @@
 package org.quillhouse.trials.simulator;
 
-import java.util.ArrayList;
-import org.quillhouse.sync.laptop.OpenStory;
-import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,11 +10,13 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.protocol.RequestCodec;
+import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 import org.quillhouse.trials.simulator.world.SimSocket;
 
@@ -55,7 +55,8 @@ class CrowdNodesTest {
     int moves = crowd.moves();
     crowd.type(12);
 
-    assertThat(crowd.laptops.subList(0, TYPISTS)).allMatch(it -> homes.contains(it.links.getLast()));
+    assertThat(crowd.laptops.subList(0, TYPISTS))
+        .allMatch(it -> homes.contains(it.links.getLast()));
     assertThat(crowd.moves()).isEqualTo(moves);
     crowd.assertAllHaveEveryKey();
   }

@@ -14,7 +14,8 @@ public final class CrowdNodes {
   /// Following a story that 150 people type in costs a node about as much as writing it to so many.
   public static final int LAPTOPS_A_NODE = 110;
 
-  /// Fewer would save little, and would leave three nodes to check fifty backlogs that come at once.
+  /// Fewer would save little, and would leave three nodes to check fifty backlogs that come at
+  /// once.
   public static final int LEAST_NODES = 9;
 
   /// A story is a *crowd* from so many laptops on all nodes together.

@@ -64,7 +64,8 @@ public final class FanOutTimer {
   /// The leading home has sent, and will again in about `periodMillis`.
   public void onFlush(int periodMillis) {
     if (delayMillis > 0) {
-      int followMillis = PERIODS_TO_FOLLOW * Math.min(periodMillis, FanOutDelay.SEVERAL_CROWDS_MILLIS);
+      int followMillis =
+          PERIODS_TO_FOLLOW * Math.min(periodMillis, FanOutDelay.SEVERAL_CROWDS_MILLIS);
       followUntilMillis = clock.nowMillis() + followMillis;
       if (readers.hasUnsent()) {
         // This node may have far more readers than the leader, or be slower.

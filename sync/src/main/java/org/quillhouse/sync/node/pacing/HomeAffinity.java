@@ -21,8 +21,8 @@ public final class HomeAffinity {
 
   public static final int MAX_LAPTOPS_ON_HOME = 64;
 
-  /// Nodes decide independently and on stale reports, so a node redirects its laptops only if
-  /// as many from every node would fit on the home, or if it has at most this many.
+  /// Nodes decide independently and on stale reports, so a node redirects its laptops only if as
+  /// many from every node would fit on the home, or if it has at most this many.
   private static final int FEW_LAPTOPS = 3;
 
   private HomeAffinity() {}

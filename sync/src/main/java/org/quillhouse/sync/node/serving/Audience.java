@@ -1,10 +1,5 @@
 package org.quillhouse.sync.node.serving;
 
-import org.jspecify.annotations.Nullable;
-import org.quillhouse.sync.Clock;
-import org.quillhouse.sync.node.pacing.AudienceCensus;
-import org.quillhouse.sync.node.pacing.CrowdNodes;
-import org.quillhouse.sync.protocol.ClusterReply;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,11 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.Meters;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.env.SharedReplies;
 import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.pacing.AudienceCensus;
+import org.quillhouse.sync.node.pacing.CrowdNodes;
 import org.quillhouse.sync.node.pacing.FanOut;
 import org.quillhouse.sync.node.pacing.FanOutTimer;
 import org.quillhouse.sync.node.pacing.Pacing;
@@ -27,6 +26,7 @@ import org.quillhouse.sync.node.replica.ReceiptIssuer;
 import org.quillhouse.sync.node.replica.SavedPage;
 import org.quillhouse.sync.node.saving.EditSenders;
 import org.quillhouse.sync.node.saving.NodeSender;
+import org.quillhouse.sync.protocol.ClusterReply;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.text.edit.Author;
@@ -256,7 +256,9 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   @Override
   public int countOnAllNodes() {
     int counted = counted();
-    return counted == AudienceCensus.UNKNOWN ? toLaptops.readers() * (1 + toNodes.readers()) : counted;
+    return counted == AudienceCensus.UNKNOWN
+        ? toLaptops.readers() * (1 + toNodes.readers())
+        : counted;
   }
 
   @Override

@@ -4,17 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.LostList;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.memory.StoryNeeds;
 import org.quillhouse.sync.node.memory.StorySubscription;
-import org.quillhouse.sync.node.pacing.HomeAffinity;
 import org.quillhouse.sync.node.pacing.OfferQueue;
 import org.quillhouse.sync.node.pacing.UnsavedPages;
 import org.quillhouse.sync.node.replica.CatchUp;
@@ -506,9 +503,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   private void save(ServedStory story, CheckedBatch batch) {
     List<Edit> edits = batch.edits();
-    if (role == Role.STANDBY
-        && !edits.isEmpty()
-        && tryKeepAuthor(edits.getFirst().author())) {
+    if (role == Role.STANDBY && !edits.isEmpty() && tryKeepAuthor(edits.getFirst().author())) {
       // It begins at the first unacknowledged step, so it vouches for the rest as an Open does.
       verified.raiseTo(edits.getFirst().author(), edits.getFirst().number());
     }

@@ -12,7 +12,8 @@ import org.quillhouse.text.history.Version;
 /// A laptop names only steps that were once saved, and the read quorum has brought all that still
 /// are (R10). So a node that is merely behind finds none.
 ///
-/// @param unknown the last step of each author that the laptop had at opening, if that was not saved
+/// @param unknown the last step of each author that the laptop had at opening, if that was not
+///   saved
 record LostSteps(List<Id> unknown) {
   static final LostSteps NONE = new LostSteps(List.of());
 

@@ -58,7 +58,9 @@ public final class Steering {
     if (!laptop.isOpen()) {
       return;
     }
-    if (now() - offeredAtMillis >= PAUSE_MILLIS && !laptop.hasWaitingOffers() && laptop.held().isEmpty()) {
+    if (now() - offeredAtMillis >= PAUSE_MILLIS
+        && !laptop.hasWaitingOffers()
+        && laptop.held().isEmpty()) {
       laptop.send(new Reply.Nearer(laptop.id(), node));
     } else if (now() - steeredAtMillis < LONGEST_WAIT_FOR_A_PAUSE_MILLIS) {
       context.clock().schedule(PAUSE_MILLIS / 3, () -> steerAtAPause(node));

@@ -1,10 +1,10 @@
 package org.quillhouse.sync.node.story;
 
-import java.util.stream.Collectors;
-import org.quillhouse.sync.node.serving.Steering;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.quillhouse.sync.node.cluster.Cluster;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.pacing.AudienceCensus;
@@ -12,7 +12,7 @@ import org.quillhouse.sync.node.pacing.CrowdNodes;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
 import org.quillhouse.sync.node.serving.Audience;
 import org.quillhouse.sync.node.serving.LaptopSubscriber;
-import java.util.function.IntConsumer;
+import org.quillhouse.sync.node.serving.Steering;
 
 /// Steers the laptops of a story that has too many for [HomeAffinity]. There are three rules:
 ///
@@ -72,11 +72,14 @@ final class AudienceSpreader {
       String taker = takers.get(context.random().nextInt(takers.size()));
       String id = story.id();
       long askedMillis = now();
-      ask(story, taker, theirs -> {
-        if (now() - askedMillis <= PROMPT_MILLIS) {
-          pass(id, taker, theirs);
-        }
-      });
+      ask(
+          story,
+          taker,
+          theirs -> {
+            if (now() - askedMillis <= PROMPT_MILLIS) {
+              pass(id, taker, theirs);
+            }
+          });
     }
   }
 
