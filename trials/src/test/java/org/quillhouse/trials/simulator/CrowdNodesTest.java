@@ -79,7 +79,7 @@ class CrowdNodesTest {
     var crowd = new Crowd(nodes);
     UncheckedCluster cluster = crowd.cluster;
     // Most of this is the time for which a guest keeps a story that nobody has open.
-    crowd.type(45);
+    crowd.type(55);
 
     var traffic = new Traffic();
     cluster.observe(traffic::between);
@@ -114,12 +114,12 @@ class CrowdNodesTest {
       }
     }
 
-    /// Each typist presses one key a second.
+    /// Each typist presses about one key a second.
     void type(int seconds) {
       for (int key = 0; key < seconds * TYPISTS; key++) {
         OpenStory screen = screens.get(keys++ % TYPISTS);
         screen.insert(screen.replica().length(), "x");
-        cluster.pass(1_000 / TYPISTS);
+        cluster.pass(cluster.random.nextInt(2 * 1_000 / TYPISTS + 1));
       }
     }
 

@@ -16,7 +16,6 @@ public final class Steering {
   private static final int PAUSE_MILLIS = 300;
 
   private static final int LONGEST_WAIT_FOR_A_PAUSE_MILLIS = 3_000;
-  private static final int STEER_AGAIN_MILLIS = 10_000;
 
   private final LaptopSubscriber laptop;
   private final NodeContext context;
@@ -32,9 +31,9 @@ public final class Steering {
     return now() - offeredAtMillis < TYPIST_MILLIS;
   }
 
-  /// A laptop that has just ignored such advice probably cannot move.
+  /// A laptop may ignore advice, as while it has a doubt about its node, so it is asked again.
   public boolean isPossible() {
-    return laptop.state() == State.LIVE && now() - steeredAtMillis >= STEER_AGAIN_MILLIS;
+    return laptop.state() == State.LIVE && now() - steeredAtMillis > LONGEST_WAIT_FOR_A_PAUSE_MILLIS;
   }
 
   /// Advises the laptop to move, at its next pause, so that no key and no upload is on its way.
