@@ -1,5 +1,6 @@
 package org.quillhouse.trials.simulator;
 
+import org.quillhouse.sync.node.pacing.CrowdNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ class CrowdNodesTest {
   void aCrowdCostsALargerClusterNoMoreFollowersMemoryOrMessages() {
     Cost small = costAmong(Integer.getInteger("crowd.small", 15));
     Cost large = costAmong(Integer.getInteger("crowd.large", 30));
-    System.out.println(small + "\n" + large);
+    System.out.printf("A crowd costs the smaller cluster %s, and the larger %s%n", small, large);
 
     assertThat(List.of(small.followers(), large.followers())).containsOnly(9);
     assertThat(large.storyBytes()).isLessThan(small.storyBytes() * 6 / 5);
@@ -78,16 +79,20 @@ class CrowdNodesTest {
   private static Cost costAmong(int nodes) {
     var crowd = new Crowd(nodes);
     UncheckedCluster cluster = crowd.cluster;
-    // Most of this is the time for which a guest keeps a story that nobody has open.
-    crowd.type(55);
+    // A guest keeps a story for 20 s after its last laptop has left.
+    for (int second = 0; crowd.followers().size() > CrowdNodes.LEAST_NODES; second++) {
+      assertThat(second).as("seconds until %d nodes are left", CrowdNodes.LEAST_NODES).isLessThan(90);
+      crowd.press();
+      cluster.pass(1_000);
+    }
+    crowd.type(SECONDS);
 
     var traffic = new Traffic();
     cluster.observe(traffic::between);
     crowd.type(SECONDS);
     crowd.assertAllHaveEveryKey();
 
-    List<Server> followers =
-        cluster.servers.stream().filter(it -> it.node.meter(Meter.STORIES_LOADED) > 0).toList();
+    List<Server> followers = crowd.followers();
     return new Cost(
         followers.size(),
         followers.stream().mapToLong(it -> it.node.meter(Meter.STORIES_BYTES)).sum(),
@@ -117,10 +122,18 @@ class CrowdNodesTest {
     /// Each typist presses about one key a second.
     void type(int seconds) {
       for (int key = 0; key < seconds * TYPISTS; key++) {
-        OpenStory screen = screens.get(keys++ % TYPISTS);
-        screen.insert(screen.replica().length(), "x");
+        press();
         cluster.pass(cluster.random.nextInt(2 * 1_000 / TYPISTS + 1));
       }
+    }
+
+    void press() {
+      OpenStory screen = screens.get(keys++ % TYPISTS);
+      screen.insert(screen.replica().length(), "x");
+    }
+
+    List<Server> followers() {
+      return cluster.servers.stream().filter(it -> it.node.meter(Meter.STORIES_LOADED) > 0).toList();
     }
 
     int moves() {
