@@ -1,6 +1,5 @@
 package org.quillhouse.trials.simulator;
 
-import org.quillhouse.sync.node.pacing.CrowdNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.pacing.CrowdNodes;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
@@ -81,7 +81,9 @@ class CrowdNodesTest {
     UncheckedCluster cluster = crowd.cluster;
     // A guest keeps a story for 20 s after its last laptop has left.
     for (int second = 0; crowd.followers().size() > CrowdNodes.LEAST_NODES; second++) {
-      assertThat(second).as("seconds until %d nodes are left", CrowdNodes.LEAST_NODES).isLessThan(90);
+      assertThat(second)
+          .as("seconds until %d nodes are left", CrowdNodes.LEAST_NODES)
+          .isLessThan(90);
       crowd.press();
       cluster.pass(1_000);
     }
@@ -133,7 +135,9 @@ class CrowdNodesTest {
     }
 
     List<Server> followers() {
-      return cluster.servers.stream().filter(it -> it.node.meter(Meter.STORIES_LOADED) > 0).toList();
+      return cluster.servers.stream()
+          .filter(it -> it.node.meter(Meter.STORIES_LOADED) > 0)
+          .toList();
     }
 
     int moves() {

@@ -33,7 +33,8 @@ public final class Steering {
 
   /// A laptop may ignore advice, as while it has a doubt about its node, so it is asked again.
   public boolean isPossible() {
-    return laptop.state() == State.LIVE && now() - steeredAtMillis > LONGEST_WAIT_FOR_A_PAUSE_MILLIS;
+    return laptop.state() == State.LIVE
+        && now() - steeredAtMillis > LONGEST_WAIT_FOR_A_PAUSE_MILLIS;
   }
 
   /// Advises the laptop to move, at its next pause, so that no key and no upload is on its way.
