@@ -1,5 +1,6 @@
 package org.quillhouse.text.codec;
 
+import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,17 +33,28 @@ public final class Batch {
 
   /// The row form, standing alone.
   public static byte[] encode(List<? extends Edit> edits) {
-    return encode(edits, new AuthorTable());
+    return edits.size() <= RowScratch.MOST_EDITS
+        ? RowScratch.get().encode(edits, null)
+        : encode(edits, new AuthorTable());
   }
 
   /// The row form. It spells out only the authors that are new to `table`, and adds them to it.
   public static byte[] encode(List<? extends Edit> edits, AuthorTable table) {
-    // Room for a keystroke, and for its author's name if that must be spelled out.
-    var out = new ByteWriter(table.size() == 0 ? 52 : 20);
+    if (edits.size() <= RowScratch.MOST_EDITS) {
+      return RowScratch.get().encode(edits, table);
+    }
+    var out = new ByteWriter();
+    writeRows(edits, out, new EditWriter(Columns.allIn(out), table));
+    return out.toBytes();
+  }
+
+  /// @param writer writes all its columns to `out`
+  static void writeRows(List<? extends Edit> edits, ByteWriter out, EditWriter writer) {
     out.writeByte(ROWS);
     out.writeVarint(edits.size());
-    edits.forEach(new EditWriter(Columns.allIn(out), table)::write);
-    return out.toBytes();
+    for (Edit edit : edits) {
+      writer.write(edit);
+    }
   }
 
   /// The smallest form that stands alone.
@@ -71,23 +83,29 @@ public final class Batch {
   ///
   /// @throws MalformedException if the bytes are bad, or the edits weigh more than `maxWeight`
   public static List<Edit> decode(byte[] bytes, int maxWeight) {
-    return decode(bytes, new AuthorTable(), maxWeight);
+    return decodeAll(bytes, null, maxWeight);
   }
 
   /// Reads either form. The packed form does not use `table`, and an error leaves it unchanged.
   ///
   /// @throws MalformedException if the bytes are bad, or the edits weigh more than `maxWeight`
   public static List<Edit> decode(byte[] bytes, AuthorTable table, int maxWeight) {
+    return decodeAll(bytes, table, maxWeight);
+  }
+
+  private static List<Edit> decodeAll(byte[] bytes, @Nullable AuthorTable table, int maxWeight) {
     var edits = new ArrayList<Edit>(1);
-    decode(
-        bytes,
-        table,
-        maxWeight,
+    Taker each =
         in -> {
           Edit edit = in.edit();
           edits.add(edit);
           return edit.weight();
-        });
+        };
+    if (bytes.length <= RowScratch.MOST_BYTES) {
+      RowScratch.get().decode(bytes, table, maxWeight, each);
+    } else {
+      decode(bytes, table == null ? new AuthorTable() : table, maxWeight, each);
+    }
     return edits;
   }
 
@@ -100,6 +118,12 @@ public final class Batch {
   /// Hands over each edit as it is read, so `each` may have had some when an error is found.
   public static void decode(byte[] bytes, AuthorTable table, int maxWeight, Taker each) {
     var in = new ByteReader(bytes);
+    decode(in, new EditReader(Columns.allIn(in), table), maxWeight, each);
+  }
+
+  /// @param rows reads all its columns from `in`
+  static void decode(ByteReader in, EditReader rows, int maxWeight, Taker each) {
+    AuthorTable table = rows.table();
     int form = in.readByte();
     if (form != ROWS && form != PACKED) {
       throw new MalformedException("batch format " + form + " is unknown");
@@ -111,7 +135,7 @@ public final class Batch {
     int authorsBefore = table.size();
     try {
       if (form == ROWS) {
-        read(new EditReader(Columns.allIn(in), table), count, maxWeight, each);
+        read(rows, count, maxWeight, each);
       } else {
         Columns<ByteReader> columns = inflate(in, maxWeight);
         read(new EditReader(columns, new AuthorTable()), count, maxWeight, each);

@@ -23,8 +23,8 @@ public final class ByteReader {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private final byte[] bytes;
-  private final int end;
+  private byte[] bytes;
+  private int end;
   private int at;
   private int asciiEnd;
 
@@ -36,6 +36,14 @@ public final class ByteReader {
     this.bytes = bytes;
     this.at = from;
     this.end = to;
+  }
+
+  /// Goes on to read `next` from its start.
+  void restart(byte[] next) {
+    bytes = next;
+    at = 0;
+    end = next.length;
+    asciiEnd = 0;
   }
 
   /// From 0 to 255.

@@ -61,17 +61,14 @@ public final class ByteWriter {
   public void writeString(String value) {
     if (isShortAscii(value)) {
       writeVarint(value.length());
-      makeRoom(value.length());
-      for (int i = 0; i < value.length(); i++) {
-        bytes[size++] = (byte) value.charAt(i);
-      }
+      writeAscii(value);
     } else {
       writeBytes(value.getBytes(UTF_8));
     }
   }
 
-  /// Such a string, as a user's name or a story's id usually is, needs no array of its own.
-  private static boolean isShortAscii(String value) {
+  /// Such a string, as a key, a user's name or a story's id usually is, needs no array of its own.
+  static boolean isShortAscii(String value) {
     boolean isSo = value.length() <= SHORT_CHARS;
     for (int i = 0; isSo && i < value.length(); i++) {
       isSo = value.charAt(i) < 0x80;
@@ -107,6 +104,17 @@ public final class ByteWriter {
     }
     size = 0;
     return written;
+  }
+
+  void clear() {
+    size = 0;
+  }
+
+  void writeAscii(String value) {
+    makeRoom(value.length());
+    for (int i = 0; i < value.length(); i++) {
+      bytes[size++] = (byte) value.charAt(i);
+    }
   }
 
   void writeRaw(byte[] value, int length) {

@@ -43,6 +43,12 @@ final class DeltaBases {
     }
   }
 
+  void clear() {
+    firstAuthor = -1;
+    firstStep = 0;
+    size = 0;
+  }
+
   private int find(int author) {
     int mask = pairs.length - 1;
     int i = ((author * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(mask)) & ~1;

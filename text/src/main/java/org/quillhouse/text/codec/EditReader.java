@@ -21,7 +21,7 @@ public final class EditReader {
   private static final int[] NOTHING_SEEN = {};
 
   private final Columns<ByteReader> in;
-  private final AuthorTable table;
+  private AuthorTable table;
   private final DeltaBases next = new DeltaBases();
   private int lastStamper = -1;
   private int head;
@@ -55,6 +55,15 @@ public final class EditReader {
   EditReader(Columns<ByteReader> in, AuthorTable table) {
     this.in = in;
     this.table = table;
+  }
+
+  /// Forgets the last batch.
+  void restart(AuthorTable nextTable) {
+    table = nextTable;
+    next.clear();
+    lastStamper = -1;
+    author = -1;
+    epochSeconds = 0;
   }
 
   public AuthorTable table() {

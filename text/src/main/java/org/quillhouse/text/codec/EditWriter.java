@@ -14,7 +14,7 @@ import org.quillhouse.text.edit.Side;
 /// Writes the edits of one batch as `docs/encoding.md` describes. [EditReader] is its mirror.
 final class EditWriter {
   private final Columns<ByteWriter> out;
-  private final AuthorTable table;
+  private AuthorTable table;
   private final DeltaBases next = new DeltaBases();
   private int author = -1;
   private int lastStamper = -1;
@@ -23,6 +23,15 @@ final class EditWriter {
   EditWriter(Columns<ByteWriter> out, AuthorTable table) {
     this.out = out;
     this.table = table;
+  }
+
+  /// Forgets the last batch.
+  void restart(AuthorTable nextTable) {
+    table = nextTable;
+    next.clear();
+    author = -1;
+    lastStamper = -1;
+    lastSeconds = 0;
   }
 
   void write(Edit edit) {
@@ -57,23 +66,29 @@ final class EditWriter {
   }
 
   private void writeInsert(Edit.Insert insert) {
-    byte[] text = insert.text().getBytes(UTF_8);
+    String text = insert.text();
+    byte[] utf8 = ByteWriter.isShortAscii(text) ? null : text.getBytes(UTF_8);
+    int size = utf8 == null ? text.length() : utf8.length;
     Id parent = insert.parent();
     Section root = insert.root();
     if (root != null && root != Section.BODY) {
-      writeStart(insert, EditHeader.AT_ROOT | EditHeader.OTHER_ROOT | sizeFlag(text.length));
+      writeStart(insert, EditHeader.AT_ROOT | EditHeader.OTHER_ROOT | sizeFlag(size));
       out.targetSteps().writeVarint(root.number());
     } else if (parent == null || insert.continuesRun()) {
       writeStart(
           insert,
-          (parent == null ? EditHeader.AT_ROOT : EditHeader.CONTINUE) | sizeFlag(text.length));
+          (parent == null ? EditHeader.AT_ROOT : EditHeader.CONTINUE) | sizeFlag(size));
     } else {
       int kind = insert.side() == Side.LEFT ? EditHeader.LEFT_OF : EditHeader.RIGHT_OF;
-      writeStart(insert, kind | ownFlag(insert, parent.author()) | sizeFlag(text.length));
+      writeStart(insert, kind | ownFlag(insert, parent.author()) | sizeFlag(size));
       writeTarget(insert, parent.author(), parent.number());
     }
-    writeSize(text.length);
-    out.text().writeRaw(text, text.length);
+    writeSize(size);
+    if (utf8 == null) {
+      out.text().writeAscii(text);
+    } else {
+      out.text().writeRaw(utf8, size);
+    }
   }
 
   private void writeStart(Edit edit, int head) {

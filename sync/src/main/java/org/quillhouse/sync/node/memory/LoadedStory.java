@@ -155,7 +155,12 @@ public final class LoadedStory {
 
   /// Takes edits from a home's stream. Returns false if they do not follow from what is here.
   public boolean addSaved(List<Edit> edits) {
-    return edits.stream().allMatch(replica::addSaved);
+    for (Edit edit : edits) {
+      if (!replica.addSaved(edit)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /// Takes a source's page for the next one here, unless it builds on steps that are on no page. A

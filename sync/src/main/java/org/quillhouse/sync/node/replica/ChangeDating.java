@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.replica;
 
+import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -61,20 +62,25 @@ public final class ChangeDating {
   /// Empty if there is no story, or it has not changed since an earlier build wrote it or its
   /// backup.
   public Optional<DatedReplica> current() {
-    if (digest != replica.digest()) {
-      digest = replica.digest();
-      setTime(timeOfChange());
-    }
-    return isDated
-        ? Optional.of(new DatedReplica(digest, new ChangeTime(earliestMillis, latestMillis)))
-        : Optional.empty();
+    ChangeTime time = time();
+    return time == null ? Optional.empty() : Optional.of(new DatedReplica(digest, time));
   }
 
-  private void setTime(ChangeTime time) {
+  /// The time of [#current], for each write.
+  @Nullable ChangeTime time() {
+    if (digest != replica.digest()) {
+      digest = replica.digest();
+      return setTime(timeOfChange());
+    }
+    return isDated ? new ChangeTime(earliestMillis, latestMillis) : null;
+  }
+
+  private ChangeTime setTime(ChangeTime time) {
     isDated = true;
     hasNewEdit = false;
     earliestMillis = time.earliestMillis();
     latestMillis = time.latestMillis();
+    return time;
   }
 
   private ChangeTime timeOfChange() {

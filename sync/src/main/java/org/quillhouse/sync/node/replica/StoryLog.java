@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.replica;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
 import org.quillhouse.sync.ChangeTime;
@@ -159,10 +160,7 @@ public final class StoryLog implements GroupCommit.Writer {
     }
     changes.add(new Disk.Put(digestKey, DiskLayout.digestValue(digest, form)));
 
-    var reached = new ArrayList<Vote>(authors.size());
-    for (AuthorProgress progress : authors) {
-      reached.add(progress.voteAt(progress.applied()));
-    }
+    List<Vote> reached = reach();
     List<AuthorProgress> pledgers = pledging.isEmpty() ? List.of() : List.copyOf(pledging);
     // Steps that have been saved meanwhile are as good as pledged, and the asker may not know yet.
     List<Vote> pledged =
@@ -173,15 +171,17 @@ public final class StoryLog implements GroupCommit.Writer {
     if (unwrittenChangesState) {
       whenDurable.add(() -> context.onStoryStateWritten(story));
     }
-    if (digest != durableDigest) {
-      ChangeTime time = dating.current().orElseThrow().time();
+    ChangeTime time = digest == durableDigest ? null : Objects.requireNonNull(dating.time());
+    if (time != null) {
       changes.add(DiskLayout.changeTime(changeTimeKey, time));
-      whenDurable.add(() -> context.onStoryChanged(story, time));
     }
     forgetUnwritten();
     writing = true;
     int disputesWritten = disputes;
     whenDurable.add(() -> {
+      if (time != null) {
+        context.onStoryChanged(story, time);
+      }
       writing = false;
       disputesOnDisk = disputesWritten;
       digests.change(storyHash, durableDigest, digest);
@@ -200,6 +200,17 @@ public final class StoryLog implements GroupCommit.Writer {
         }
       }
     });
+  }
+
+  /// How far the write that is being gathered takes its authors, of whom there is usually one.
+  private List<Vote> reach() {
+    return authors.size() == 1
+        ? List.of(reachOf(authors.getFirst()))
+        : authors.stream().map(StoryLog::reachOf).toList();
+  }
+
+  private static Vote reachOf(AuthorProgress progress) {
+    return progress.voteAt(progress.applied());
   }
 
   private void gatherSnapshot(List<Disk.Change> changes) {
