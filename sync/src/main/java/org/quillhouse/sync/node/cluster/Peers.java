@@ -64,8 +64,12 @@ public final class Peers {
   }
 
   public Peer get(String name) {
-    return peers.computeIfAbsent(
-        name, _ -> new Peer(name, context, commit, network, cluster, checks));
+    Peer peer = peers.get(name);
+    if (peer == null) {
+      peer = new Peer(name, context, commit, network, cluster, checks);
+      peers.put(name, peer);
+    }
+    return peer;
   }
 
   /// Null unless `name` is a peer's. Unlike [#get], it may be given any name that a laptop sends.

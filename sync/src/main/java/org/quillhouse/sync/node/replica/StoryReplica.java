@@ -466,7 +466,7 @@ public final class StoryReplica implements KnownSteps {
 
   /// Moves the next transaction into the history, as far as `count`, and returns what it moved.
   private List<Edit> saveTransaction(AuthorProgress progress, int count) {
-    var parts = new ArrayList<Edit>(1);
+    List<Edit> parts = List.of();
     int end = Math.min(count, progress.roundUp(progress.saved() + 1));
     while (progress.saved() < end) {
       Unsaved next = progress.next();
@@ -480,6 +480,10 @@ public final class StoryReplica implements KnownSteps {
       if (progress.saved() < edit.end()) {
         usage.countUnsaved(progress, progress.next(), 1);
       }
+      if (parts.isEmpty() && progress.saved() >= end) {
+        return List.of(part);
+      }
+      parts = parts.isEmpty() ? new ArrayList<>() : parts;
       parts.add(part);
     }
     return parts;
