@@ -374,10 +374,11 @@ public final class StoryReplica implements KnownSteps {
   boolean addSavedParts(List<Edit> parts) {
     Author author = parts.getFirst().author();
     int end = parts.getLast().end();
-    if (end <= saved.count(author)) {
+    // Three homes stream each edit, so most are here already.
+    AuthorProgress progress = progressOf(author);
+    if (end <= progress.saved()) {
       return true;
     }
-    AuthorProgress progress = progressOf(author);
     if (parts.getFirst().number() > progress.saved()) {
       return false;
     }
