@@ -6,6 +6,8 @@ and closes the last way in which a revoked user's edit was saved: through a mach
 We built this once and removed it for its cost, as the later sections tell. Restricted stories then got a slower form of it. It is now the one rule for all stories,
 because a wrong answer comes before speed.
 
+[A later entry](a-key-as-one-batch.md) replaced the pings by one numbered question in each turn, and won back most of the cost below.
+
 ## What was built this time
 
 `WaitingOffers` holds each offer with the next millisecond as its time. `NewsRequests` pings two nodes of other racks once that millisecond has come, for all offers at once,
