@@ -1,12 +1,12 @@
 package org.quillhouse.text.codec;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Edit;
 
 /// A list of edits as bytes, on the network and on disk. `docs/encoding.md` is the specification.

@@ -76,8 +76,7 @@ final class EditWriter {
       out.targetSteps().writeVarint(root.number());
     } else if (parent == null || insert.continuesRun()) {
       writeStart(
-          insert,
-          (parent == null ? EditHeader.AT_ROOT : EditHeader.CONTINUE) | sizeFlag(size));
+          insert, (parent == null ? EditHeader.AT_ROOT : EditHeader.CONTINUE) | sizeFlag(size));
     } else {
       int kind = insert.side() == Side.LEFT ? EditHeader.LEFT_OF : EditHeader.RIGHT_OF;
       writeStart(insert, kind | ownFlag(insert, parent.author()) | sizeFlag(size));

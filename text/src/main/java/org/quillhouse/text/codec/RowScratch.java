@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Edit;
 
 /// One thread's reader and writer of small batches in row form, which are used again and again. A
-/// key is decoded or encoded six times on its way, and making these anew each time was a fifth of
-/// a node's garbage. They keep no table once a batch is done.
+/// key is decoded or encoded six times on its way, and making these anew each time was a fifth of a
+/// node's garbage. They keep no table once a batch is done.
 final class RowScratch {
   /// For a larger batch, making them costs nothing to speak of.
   static final int MOST_BYTES = 128;

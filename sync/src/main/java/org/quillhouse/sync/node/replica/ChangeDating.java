@@ -1,10 +1,10 @@
 package org.quillhouse.sync.node.replica;
 
-import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.protocol.DatedReplica;
 

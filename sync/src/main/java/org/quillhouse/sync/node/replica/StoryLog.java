@@ -1,8 +1,8 @@
 package org.quillhouse.sync.node.replica;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
