@@ -6,6 +6,7 @@ import {
   type Author,
   ByteWriter,
   decodeBatch,
+  decodeRows,
   type Edit,
   Formatting,
   htmlOf,
@@ -96,7 +97,9 @@ class TwinDesk {
     const edits = lacking(replica, this.replicas[from] as Replica, maxWeight);
     const have = toHex(writeVersion(new ByteWriter(), replica.history.version()).toBytes());
     const given = await this.#same(from, { does: "give", bytes: have, maxWeight }, edits);
-    if ((to + from) % 2 === 0) beginBulkMerge(replica, [given])();
+    // A bulk merge would keep back the first part of a transaction, which Java's twin is given at once.
+    const isWhole = decodeRows(packBatch(given), Infinity).hasWholeTransactions;
+    if (isWhole && (to + from) % 2 === 0) beginBulkMerge(replica, [given])();
     else for (const edit of given) expect(replica.apply(edit).kind).toBe("applied");
     await this.#same(to, { does: "take", bytes: toHex(packBatch(edits)) }, []);
   }
