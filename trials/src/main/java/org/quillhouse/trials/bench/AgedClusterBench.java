@@ -51,7 +51,7 @@ public final class AgedClusterBench extends ClusterBenchmark {
   @Override
   public void run(Testbed testbed, Measurements measurements) {
     measurements.add("old stories written", "", options.scaled(stories));
-    new OutageRun(testbed, Fault.KILL).run(measurements, 5_000.0, null);
+    new OutageRun(testbed, Fault.KILL, null).run(measurements, 5_000.0, null);
   }
 
   private void age(Testbed testbed) {

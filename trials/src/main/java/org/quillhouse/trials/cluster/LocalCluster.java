@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.Node;
 
@@ -82,9 +83,11 @@ public final class LocalCluster extends ClusterDirectory {
       return this;
     }
 
-    /// Puts a command that ends by `exec`ing its arguments, such as `taskset`, before each node's.
+    /// Puts a command that ends by `exec`ing its arguments, such as `taskset`, before each node's,
+    /// and before any that was given earlier.
     public Options wrapper(Function<Node, List<String>> command) {
-      wrapper = command;
+      Function<Node, List<String>> inner = wrapper;
+      wrapper = node -> Stream.of(command, inner).flatMap(it -> it.apply(node).stream()).toList();
       return this;
     }
 

@@ -2,8 +2,10 @@ package org.quillhouse.trials.bench.harness;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.bench.relay.RelayTuning;
+import org.quillhouse.trials.cluster.LocalCluster;
 import picocli.CommandLine.Option;
 
 /// The options that every cluster benchmark takes.
@@ -112,6 +114,9 @@ public final class BenchOptions {
       paramLabel = "DIR",
       description = "Where laptops keep their files, on a real disk (default: the temp folder).")
   public Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+  /// No choice of the user's: where a benchmark puts the nodes that it starts.
+  public UnaryOperator<LocalCluster.Options> housing = UnaryOperator.identity();
 
   @Option(
       names = "--part",

@@ -20,7 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 /// answer was wrong. A missed target is a result, and exits with 0.
 public abstract class ClusterBenchmark implements Callable<Integer> {
   @Mixin protected BenchOptions options = new BenchOptions();
-  @Spec CommandSpec spec;
+  @Spec protected CommandSpec spec;
 
   private int nodes;
   private @Nullable Setup setup;
@@ -84,7 +84,7 @@ public abstract class ClusterBenchmark implements Callable<Integer> {
   }
 
   @Override
-  public final Integer call() throws IOException {
+  public Integer call() throws IOException {
     if (options.runs() < 1
         || options.seconds() < 1
         || options.warmUpSeconds() < 0

@@ -1,5 +1,7 @@
 package org.quillhouse.trials.bench.load;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,8 +33,12 @@ public final class OutageRun {
     LOSS;
 
     /// Whether a signal can cause it.
-    public boolean isLocal() {
+    public boolean isSignal() {
       return this == KILL || this == PAUSE;
+    }
+
+    boolean endsTheProcess() {
+      return this == KILL || this == POWER;
     }
   }
 
@@ -52,13 +58,16 @@ public final class OutageRun {
 
   private final Testbed testbed;
   private final Fault fault;
+  private final @Nullable OutageMachines machines;
   private final String label;
   private final int seconds;
   private final List<Node> victim;
   private final List<Node> rack;
   private final List<Outage> outages = new ArrayList<>();
 
-  public OutageRun(Testbed testbed, Fault fault) {
+  /// @param machines null if the fault is a signal, or another process causes it
+  public OutageRun(Testbed testbed, Fault fault, @Nullable OutageMachines machines) {
+    this.machines = machines;
     this.testbed = testbed;
     this.fault = fault;
     label = fault.name().toLowerCase(Locale.ROOT) + ": ";
@@ -137,10 +146,16 @@ public final class OutageRun {
       return at * seconds;
     }
     double from = run.second();
-    if (fault == Fault.KILL) {
-      cluster.kill(nodes);
-    } else {
-      cluster.pause(nodes);
+    switch (fault) {
+      case KILL -> cluster.kill(nodes);
+      case PAUSE -> cluster.pause(nodes);
+      case CUT -> requireNonNull(machines).losePackets(nodes, 100);
+      case LOSS -> requireNonNull(machines).losePackets(nodes, 10);
+      case DISK -> requireNonNull(machines).slowDisks(nodes);
+      case POWER -> {
+        requireNonNull(machines).losePackets(nodes, 100);
+        cluster.kill(nodes);
+      }
     }
     return from;
   }
@@ -148,9 +163,12 @@ public final class OutageRun {
   private void bringBack(List<Node> nodes) {
     testbed.say(label + "bringing back " + nodes.size());
     if (testbed.cluster() instanceof LocalCluster cluster) {
-      if (fault == Fault.KILL) {
+      if (!fault.isSignal()) {
+        requireNonNull(machines).heal();
+      }
+      if (fault.endsTheProcess()) {
         nodes.forEach(cluster::start);
-      } else {
+      } else if (fault == Fault.PAUSE) {
         cluster.resume(nodes);
       }
     }
@@ -168,7 +186,7 @@ public final class OutageRun {
     }
     double healedAt = run.second();
     bringBack(rack);
-    if (fault == Fault.KILL || fault == Fault.POWER) {
+    if (fault.endsTheProcess()) {
       healedAt = run.second();
     }
     run.answerCheck().checkHomes(rack);
@@ -186,7 +204,7 @@ public final class OutageRun {
       Latencies down = latencies.of(dueIn(hotOnly, from, outage.back()));
       Latencies returning = latencies.of(dueIn(hotOnly, outage.back(), until));
       String where = hotOnly ? ", hot story, " : ", any story, ";
-      double target = testbed.isBehindBalancer() ? 500 : fault.isLocal() ? 25 : 50;
+      double target = testbed.isBehindBalancer() ? 500 : fault.isSignal() ? 25 : 50;
       for (boolean seen : List.of(false, true)) {
         ToDoubleFunction<Latencies> worst = keys -> (seen ? keys.seen() : keys.saved()).worst();
         String what = where + (seen ? "seen" : "saved");

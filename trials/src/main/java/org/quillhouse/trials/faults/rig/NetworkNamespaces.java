@@ -86,7 +86,7 @@ public final class NetworkNamespaces implements AutoCloseable {
 
   /// The command that runs another in a node's namespace.
   public List<String> enter(Node node) {
-    String host = URI.create(node.url()).getHost();
+    String host = hostOf(node);
     int index = Integer.parseInt(host.substring(host.lastIndexOf('.') + 1)) - 1;
     return List.of("nsenter", "--target", Long.toString(namespaces.get(index).pid()), "--net");
   }
@@ -102,9 +102,33 @@ public final class NetworkNamespaces implements AutoCloseable {
     shell("nft flush set bridge faults cut");
   }
 
+  /// Drops this share of the packets to and from `nodes`, until [#stopLosing].
+  public void lose(List<Node> nodes, int percent) {
+    var hosts = new StringJoiner(", ", "{ ", " }");
+    nodes.forEach(node -> hosts.add(hostOf(node)));
+    shell(
+        """
+        nft -f - <<'END'
+        table bridge losses {
+          chain from_them { type filter hook prerouting priority 0; ip saddr %1$s %2$s; }
+          chain to_them { type filter hook postrouting priority 0; ip daddr %1$s %2$s; }
+        }
+        END
+        """
+            .formatted(hosts, "numgen random mod 100 <= " + (percent - 1) + " drop"));
+  }
+
+  public void stopLosing() {
+    shell("nft 'add table bridge losses; delete table bridge losses'");
+  }
+
   @Override
   public void close() {
     namespaces.forEach(Launcher::kill);
+  }
+
+  private static String hostOf(Node node) {
+    return URI.create(node.url()).getHost();
   }
 
   private static Path namespaceOf(long pid) {
