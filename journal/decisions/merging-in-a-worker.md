@@ -27,7 +27,7 @@ A batch that may have a clone's steps is read in the page too, before the swap. 
 | The layout | The same tree as before, with each object a row. A piece takes 48 bytes. The old property tests passed unchanged at the first run. | A prototype kept cold blocks that became objects when touched. That is two layouts, and the review's thawing held keys for 1.2 s. Java's packed leaves are smaller, but they move pieces, which ties and walks hold on to. |
 | The swap | `History.growInto` keeps the history's identity and its lists of annotations, so comments, formatting, offers and undo notice only new edits. | Replacing the history, as a rebase does, restarts each of those and the subscription. |
 | Who makes the difference | The page, in one pass over the new pieces, since only it has the keys that came meanwhile. | The worker's difference would have to be transformed over those. |
-| What the editor hears | Changes within 512 units of each other are joined, except at the screen, the selection, and all that this tab has typed or deleted. The scattered fifty gave 2,988 changes. | Two million exact changes. Joining everywhere would let an undo put words back in the wrong place. The npm client still gets exact ones. |
+| What the editor hears | Changes within 512 units of each other are joined, except at the screen, the selection, and all that this tab has typed, deleted or formatted. The scattered fifty gave 2,988 changes. | Two million exact changes. Joining everywhere would let an undo put words back in the wrong place. The npm client still gets exact ones. |
 | The review | It goes on from where it was last idle, so cards stay on the screen. | Beginning again drops every card until the whole story has been judged. |
 
 A swap gives the bursts that came meanwhile other numbers. So nothing may keep a burst's number across one: clashes and shifted lines now look theirs up, and History's timeline keeps the logs that numbered its own.
@@ -65,4 +65,5 @@ The engine alone, in Node.js on the same machine, before those changes: the scat
 ## Wrong guesses
 
 - **That the blind spots could simply be copied.** A scratch list of `Concurrency` grew only as new authors came, so a copy's was too short, and the page opened a card that no other replica had. The property test of cards found it before it landed.
+- **That an undo needs only the places of the user's letters.** It also follows the ranges that they formatted, and a joined change would have dropped such a step. We found that by listing all that maps a position, and a test then failed.
 - **That handing over a page costs nothing, so it could wait its turn.** Each slice of 5 ms was followed by a frame of 100 ms.

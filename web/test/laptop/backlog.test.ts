@@ -177,13 +177,14 @@ test("a bulk merge that has a clone's steps under this tab's unsaved ids is drop
   expect([editor.shown, story.count(author)]).toEqual(["mine", 0]);
 });
 
-test("no joined change of a bulk merge touches what this tab has typed or deleted", async () => {
+test("no joined change of a bulk merge touches what this tab has typed, deleted or formatted", async () => {
   const { fixture, editor, story, stream } = await liveStory();
   const reporters = new Replica();
   stream(encodeBatch([reporters.insert(REPORTER, 0, "o".repeat(6_000), 0)]));
   fixture.pass(100);
   editor.delete(4_000, 4_001);
   editor.type("mine", 2_000);
+  story.format({ from: 1_000, to: 1_002, style: "link", value: "https://wire.example/" });
   story.joinChangesOutside(() => []);
   const changes: Change[] = [];
   story.onChange((all) => changes.push(...all));
@@ -195,7 +196,10 @@ test("no joined change of a bulk merge touches what this tab has typed or delete
   fixture.pass(1_000);
 
   expect(editor.shown).toBe(story.text());
-  expect(changes.length).toBeLessThan(10);
+  expect(changes.length).toBeLessThan(15);
+  expect(changes.filter(({ at }) => 2_000 <= at && at <= 2_004)).toMatchObject(
+    Array(3).fill({ deleted: 0 }),
+  );
   expect(changes.filter(({ inserted }) => inserted.includes("m"))).toEqual([]);
   expect(changes.filter(({ inserted }) => inserted.includes("xx"))).toMatchObject([{ deleted: 0 }]);
 });
