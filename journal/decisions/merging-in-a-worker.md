@@ -39,6 +39,10 @@ steps further off. A property test demands that a preview of a whole story has t
 
 **The review itself is no faster, and is still on the page's thread.** After the scattered fifty it has an estimated 44 minutes of work, at a third of that thread, and a sign-off says that it is still looking.
 
+A story of 110,000 characters with 2,000 scattered keys took 21 s of processor to review, on the busy machine below. It made 26,000 readings of 2.3 million stretches in all.
+The generated prose has no sentence ends, so each edit reads its whole paragraph twice, once for its neighbours and once for its verdict. Sharing those two would save about a quarter.
+A real gain needs the edits of one paragraph to share one reading. That was not built.
+
 ## What was measured
 
 All on a busy virtual machine whose host took up to 44% of the processors. There an open of the big story took 3.7 to 5.0 s, where a quiet machine has 1.3. So compare rows only. Each is one run.
@@ -61,6 +65,20 @@ These came together, so their gains are from the profiles before and after:
 | A walk works out a branch's bounds only if it can step over it. That had taken 3.5 s of the review's time. | | not timed |
 
 The engine alone, in Node.js on the same machine, before those changes: the scattered fifty took 1.9 s to append, 5.8 s to order and 0.6 s to adopt. Its opening of the story took 1.5 s there.
+
+The layout alone, in Node.js: milliseconds of processor, in two runs of each, made alternately.
+
+| | Objects | Typed arrays |
+| --- | --: | --: |
+| Opening 109,000 characters, cold | 607, 488 | 673, 601 |
+| Opening the big story | 1,772, 1,876 | 1,212, 1,502 |
+| 27,000 keys of colleagues, with their positions | 714, 571 | 561, 380 |
+| 3,000 keys of the user's | 173, 230 | 289, 226 |
+| The review above | 22,377, 22,723 | 20,908, 21,237 |
+| The collected heap afterwards, MB | 93 | 18 |
+| The whole process, MB | 244, 240 | 189, 186 |
+
+The small opening may have become slower. Two later runs of the arrays took 655 and 486 ms, so this noise cannot tell.
 
 ## Wrong guesses
 
