@@ -1,33 +1,16 @@
 import { expect, test } from "vitest";
-import { Machine as Computer } from "../laptop/support/machine";
-import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
+import { devOffline, FILLER } from "./support/backlog";
+import { arrive, savedText } from "./support/fixtures";
 import { savedHtml } from "./support/suggesting";
 import { replace } from "./support/two-writers";
 
-const FILLER = "The count goes on in the north.\n".repeat(1_000);
 const STORY = `Police said 12 people died.\nThe mayor is guilty.\n${FILLER}Polls close at nine.\n${FILLER}`;
-
-/** Dev, on a laptop that is no browser, will put a letter before every fourth one of the filler. */
-async function devWithTheStory() {
-  const tab = await new Computer(tokenOf("dev"), cluster.node(1).url).tab();
-  const dev = await tab.laptop.open(story);
-  await expect.poll(() => dev.live && dev.length).toBe(STORY.length);
-  tab.line.cut();
-  const sendBacklog = async () => {
-    for (const start of [dev.text().lastIndexOf(FILLER), dev.text().indexOf(FILLER)])
-      for (let at = start + FILLER.length - 2; at > start; at -= 4) dev.insert(at, "x");
-    tab.line.mend();
-    tab.laptop.retryNow();
-    await expect.poll(() => dev.unsaved).toBe(0);
-  };
-  return { dev, sendBacklog };
-}
 
 test("a backlog that is merged in a worker leaves styles, comments, suggestions, cards, find and undo right", async () => {
   const ana = await arrive("ana");
   await ana.paste(STORY);
   await ana.says("Saved");
-  const { dev, sendBacklog } = await devWithTheStory();
+  const { dev, sendBacklog } = await devOffline(STORY);
   await ana.select("mayor");
   await ana.press("ControlOrMeta+b");
   await ana.select("Police");

@@ -1,5 +1,6 @@
 import type { Browser } from "puppeteer-core";
 import { afterAll, beforeAll, describe, expect, onTestFinished, test } from "vitest";
+import { devOffline, FILLER } from "./support/backlog";
 import { FirefoxTab, launchFirefox } from "./support/firefox-tab";
 import { arrive, cluster, forgive, savedText, story, tokenOf } from "./support/fixtures";
 import { SocksProxy } from "./support/socks-proxy";
@@ -34,6 +35,55 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await tab.focus("Story text");
     return tab;
   }
+
+  test("a worker merges a backlog, and a double click in that instant takes the figure that was on the screen", async () => {
+    const text = `Lisbon.\n12 people died.\n87 people were hurt.\n${FILLER}`;
+    const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
+    await ben.paste(text);
+    const { dev, sendBacklog } = await devOffline(text);
+    await ben.page.close();
+    const editor = 'pierce/[aria-label="Story text"]';
+    await expect.poll(() => ana.page.$eval(editor, (it) => it.textContent)).toContain("Lisbon.");
+    proxy.cut();
+    dev.delete(0, "Lisbon.\n".length);
+    await sendBacklog();
+    await ana.page.$eval(editor, (content) => {
+      const Real = Worker;
+      Object.assign(window, {
+        Worker: class extends Real {
+          constructor(...parameters: ConstructorParameters<typeof Real>) {
+            super(...parameters);
+            this.addEventListener("message", () => document.body.append("A worker has answered."));
+          }
+        },
+      });
+      const line = content.querySelectorAll(".cm-line")[1] as Element;
+      const { left, top } = line.getBoundingClientRect();
+      const press = {
+        clientX: left + 6,
+        clientY: top + 12,
+        bubbles: true,
+        composed: true,
+        cancelable: true,
+      };
+      const observer = new MutationObserver(() => {
+        if (!content.textContent.startsWith("12")) return;
+        observer.disconnect();
+        // The first click of the two shows that the gesture did not begin on a control.
+        for (const detail of [1, 2])
+          for (const type of ["mousedown", "mouseup"])
+            content.dispatchEvent(new MouseEvent(type, { ...press, detail }));
+      });
+      observer.observe(content, { subtree: true, childList: true, characterData: true });
+    });
+
+    proxy.mend();
+    await ana.has("A worker has answered.");
+    await expect.poll(() => ana.page.$eval(editor, (it) => it.textContent)).toContain("Thxe");
+    await ana.type("14");
+
+    await expect.poll(() => savedText()).toMatch(/^14 people died\.\n87 people were hurt\.\nThxe/);
+  });
 
   test("two people type at once in the body and the headline, and undo takes back only mine", async () => {
     const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
