@@ -1,5 +1,7 @@
 package org.quillhouse.text.codec;
 
+import java.util.function.Supplier;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -57,6 +59,51 @@ class BatchTest {
             assertMalformed(bytes, weight - 1);
           }
         });
+  }
+
+  /// A thread's small batches share one reader and one writer. A `GrowingBatch` and a `Taker` each
+  /// have their own.
+  @Test
+  void aSmallBatchIsWrittenAndReadTheSameWhateverCameBeforeIt() {
+    Seeds.forEach(
+        100,
+        random -> {
+          List<Edit> history = HostileHistory.generate(random, 100);
+          for (int from = 0; from < history.size(); from++) {
+            int to = Math.min(history.size(), from + 1 + random.nextInt(RowScratch.MOST_EDITS));
+            var fresh = new GrowingBatch(0);
+            history.subList(from, to).forEach(fresh::add);
+            byte[] bytes = Batch.encode(history.subList(from, to));
+            assertThat(bytes).isEqualTo(fresh.toBytes());
+
+            if (random.nextBoolean()) {
+              bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
+            }
+            assertThat(unlessMalformed(() -> Batch.decode(bytes, ANY_WEIGHT)))
+                .isEqualTo(unlessMalformed(() -> decodeWithANewReader(bytes)));
+          }
+        });
+  }
+
+  private static List<Edit> decodeWithANewReader(byte[] bytes) {
+    var edits = new ArrayList<Edit>();
+    Batch.decode(
+        bytes,
+        new AuthorTable(),
+        ANY_WEIGHT,
+        in -> {
+          edits.add(in.edit());
+          return edits.getLast().weight();
+        });
+    return edits;
+  }
+
+  private static Optional<List<Edit>> unlessMalformed(Supplier<List<Edit>> decoding) {
+    try {
+      return Optional.of(decoding.get());
+    } catch (MalformedException _) {
+      return Optional.empty();
+    }
   }
 
   @Test

@@ -1,5 +1,8 @@
 package org.quillhouse.trials.bench.key;
 
+import org.slf4j.LoggerFactory;
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
 import java.util.Collections;
 import java.util.List;
 import org.quillhouse.trials.bench.load.RivalSeating;
@@ -24,6 +27,7 @@ public final class KeyBench implements Runnable {
 
   @Override
   public void run() {
+    ((Logger) LoggerFactory.getLogger("org.quillhouse.sync")).setLevel(Level.WARN);
     print(
         "%-36s %8s %12s %17s %14s %19s"
             .formatted(
