@@ -98,8 +98,8 @@ public final class HeapBudget {
     unwrittenBytes = bytes;
   }
 
-  /// Whether the queue for the disk may grow beyond this size. A large one is counted afresh, since
-  /// pastes can fill a tenth of the heap between two ticks.
+  /// Whether the edits that wait for the disk may grow beyond this size. A large queue is counted
+  /// here and now, since megabytes can join it between two ticks.
   public boolean hasRoomForQueue(long bytes) {
     if (bytes <= SMALL_BYTES) {
       return true;

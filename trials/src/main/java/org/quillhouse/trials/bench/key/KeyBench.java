@@ -1,11 +1,11 @@
 package org.quillhouse.trials.bench.key;
 
-import org.slf4j.LoggerFactory;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import java.util.Collections;
 import java.util.List;
 import org.quillhouse.trials.bench.load.RivalSeating;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
