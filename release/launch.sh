@@ -10,6 +10,9 @@
 # With no locale, as under cron or in a container, the JVM would read "zoë" and "zoé" as one name.
 if [[ $(locale charmap 2>/dev/null) == ANSI_X3.4-1968 ]]; then export LC_ALL=C.UTF-8; fi
 
+# shellcheck source=heap.sh
+source "${BASH_SOURCE[0]%/*}/heap.sh"
+
 launch() {
   # Netty's leak detection names the code that forgot to release a buffer. It is off because it takes
   # stack traces on the network's path; neither its gain nor its cost was measured, and it has no
@@ -25,6 +28,7 @@ launch() {
     node | up)
       # `up` hands its own options on to its nodes.
       options+=("@$node_options")
+      [[ $1 == node ]] && choose_heap "$(resident_share "$(nodes_on_a_host "${2:-}")")"
       # On one processor, two threads of the collector would only wait for each other.
       [[ $(nproc 2>/dev/null) == 1 ]] && options+=(-XX:ParallelGCThreads=1)
       # A cache that does not suit this JVM or its options is ignored. But the machine code in one

@@ -14,8 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Lowers the priority of the work that no keystroke waits for: ZooKeeper, Helix, search, RocksDB's
-/// compactions and the JVM's optimising compiler. When a node fails, these all wake on the
-/// survivors, just as those take over its laptops. See journal/decisions/background-threads.md.
+/// compactions, the collector's concurrent work and the optimising compiler. When a node fails,
+/// most of these wake on the survivors, just as those take over its laptops. See
+/// journal/decisions/background-threads.md.
 ///
 /// Linux has a nice value for each thread, and a new thread inherits its starter's. Elsewhere this
 /// does nothing.
@@ -29,7 +30,7 @@ final class Niceness {
   /// How the names begin of the threads that others start, whenever they need them. The quick
   /// compiler is not among them: it takes little, and a cold node is many times slower without it.
   private static final List<String> BACKGROUND =
-      List.of("C2 CompilerThre", "rocksdb:low", "search-", "G1 Conc");
+      List.of("C2 CompilerThre", "rocksdb:low", "search-", "G1 Conc", "Shenandoah GC T");
 
   private static final int WATCH_MILLIS = 1_000;
   private static final Path THREADS = Path.of("/proc/self/task");

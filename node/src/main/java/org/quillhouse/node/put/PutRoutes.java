@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.config.Heap;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.BodyLimits;
@@ -91,7 +92,7 @@ public final class PutRoutes implements Feature {
       Tokens tokens) {
     this.tokens = tokens;
     ports = new NodeWriteTarget.Ports(core, reads, acceptLaptop, counts, quota);
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    long heapBytes = Heap.bytes();
     loans = new MemoryLoans(heapBudget, heapBytes, () -> System.nanoTime() / 1_000_000);
     fieldRoutes = new FieldRoutes(ports, loans, embargoClock);
     // With threads of its own, so that no sign-off waits behind an export.

@@ -11,6 +11,7 @@ import org.quillhouse.node.access.AccessLists;
 import org.quillhouse.node.access.AuditEntry;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.archive.ArchivedStories;
+import org.quillhouse.node.config.Heap;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.BodyLimits;
@@ -46,7 +47,7 @@ public final class SignOffRoutes implements Feature {
   private static final String SIGN_OFFS = "/api/stories/{story}/sign-offs";
 
   /// A list of more characters than this is made one at a time.
-  private static final long LONG_LIST_CHARACTERS = Runtime.getRuntime().maxMemory() / 2_048;
+  private static final long LONG_LIST_CHARACTERS = Heap.bytes() / 2_048;
 
   private final ArchivedStories archived;
   private final AccessLists accessLists;
@@ -58,7 +59,7 @@ public final class SignOffRoutes implements Feature {
   private final TextRenderer renderer;
   private final WriteCounts writes;
   private final HeapBudget heapBudget;
-  private final SignOffLimit limit = SignOffLimit.forHeap(Runtime.getRuntime().maxMemory());
+  private final SignOffLimit limit = SignOffLimit.forHeap(Heap.bytes());
   private final ConcurrencyLimit signingWords = new ConcurrencyLimit(4);
   private final ConcurrencyLimit holdsAndKills = new ConcurrencyLimit(16);
 

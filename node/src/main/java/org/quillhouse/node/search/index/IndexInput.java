@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
+import org.quillhouse.node.config.Heap;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.DeskFields;
@@ -44,7 +45,7 @@ record IndexInput(
 
   /// The largest history that the indexer builds for itself. With the usual heap, that is about 20
   /// million characters, or most of a million separately typed pieces.
-  static final long MAX_BUILD_BYTES = Runtime.getRuntime().maxMemory() / 6;
+  static final long MAX_BUILD_BYTES = Heap.bytes() / 6;
 
   /// What Lucene holds for each different word of a document, until all of it is indexed. The
   /// letters themselves are counted with the text.

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.quillhouse.node.api.StoryHtml;
+import org.quillhouse.node.config.Heap;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.text.TextSnapshot;
@@ -24,7 +25,7 @@ public final class WireFingerprint {
           DeskFields.LANGUAGE);
 
   /// No sign-off takes more.
-  private static final long MAX_HTML_LENGTH = Runtime.getRuntime().maxMemory() / 16;
+  private static final long MAX_HTML_LENGTH = Heap.bytes() / 16;
 
   private WireFingerprint() {}
 
