@@ -34,6 +34,9 @@ provisional, so it had to leave out every shard that had ever moved. Its check o
 We write a log as a log. The copy is then exactly what a subscription does, a vote, and needs no new argument. Only the skipping does, and that is one predicate, `SourceSummaries.areEqualOn`.
 The price is that such a story keeps its log until `LeftoverLogs` loads it.
 
+**A cleared home needs only two.** Its witnesses show that it has lost no pledge that anybody relied on, so it is no worse off than after a restart, which compares no pledges at all.
+Without this, a power cut that costs a disk had both other homes load every story in use, since the empty one is no third.
+
 **Joining two copies.**
 
 | Option | Verdict |
@@ -59,6 +62,11 @@ and written at once. It needs the room of its packed bytes, and that one write d
 | `read forger move may_stall` | 3,354,344 | Holds |
 | `forger clone wipe rollback twice may_stall` | 8,251,764 | Holds |
 | `forger reboot wipe rollback may_stall` | 17,437,494 | Holds |
+| `forger cover wipe reboot_b may_stall` | 11,660,441 | Holds |
+| `forger witnesses snapshot_a reboot_b may_stall` | 13,963,522 | Holds |
+| `forger witnesses snapshot_a wipe twice may_stall` | 13,787,317 | Holds |
+| `forger witnesses snapshot_a rebase clone may_stall` | 10,148,960 | Holds |
+| `forger witnesses reboot_b wipe twice may_stall` | 5,277,789 | Holds |
 | `forger wipe twice two_equal_digests` | | **Loses the step** |
 | `read forger move two_equal_digests` | | **Gives an old read** |
 | `forger wipe two_equal_digests` | 1,732,588 | Holds |
@@ -80,5 +88,5 @@ The model did not show the other two checks to be needed. Its objections arrive 
 
 - Without witnesses, a reboot in the first four seconds of a refill needs an operator, where it was one.
 - A home that lacks one key of a large story that nobody has open fetches all of it.
-- With a home down or empty there is no third digest, so a rebooted home still loads every story with a log. So do both homes for a cover.
+- Both homes still load every story with a log for a cover, and so does a newcomer while one of the other two homes is down.
 - Logs that release 0.3.0 left look like quarantines, so the first reboot after the upgrade loads their stories.

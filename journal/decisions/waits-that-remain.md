@@ -26,7 +26,6 @@ No promise names a rack's snapshots, but [the limits](../../docs/limits.md#disks
 | A suspended machine is not cleared, though its witnesses answer | Have them check its trail of writes, as after a reboot. | A running node keeps no trail in memory. We did not try it. |
 | A clone, or a write that crossed its cancellation, while a home is down | [Ballots in two rounds](../bugs/replication/clone-waits-for-the-third-home.md). The write's ledger is not enough: the dead home may have pledged the plan, and homes follow a pledge whatever a ledger says. | It changes every rule for a home that is copying, and a mistake saves words twice. |
 | A lost disk after a newcomer was given up | [Placements that name every former home](../bugs/replication/a-disk-lost-during-a-move.md) | The model has no fifth node to check it with. |
-| A blackout while a node rejoins with an old copy | Count cleared homes as its sources. | The model has no such node that reboots. [It is now rarer](../bugs/disks/a-returning-node-rejoined-too-soon.md). |
+| A blackout while a node rejoins with an old copy, after which a fellow home stays down | Count cleared homes as its sources. | The model has no such node that reboots. [It is now rarer](../bugs/disks/a-returning-node-rejoined-too-soon.md). |
 | ZooKeeper with one host dead, one empty and one behind | Let the two elect, and forget what only the dead one had. No text is lost by that (R13). | It can give one number to rival placements, after which one lost disk stops a shard. Today only replacements wait. |
 | Two retirements across a cut, whose one common node loses its disk | An empty node counts towards the majority only once it has heard every other. | Five nodes, of which two are dead for good and one is empty, look the same, and could then retire neither. |
-| A story that no node can load | Copy it in several ranges, unopened. | It needs a new message, and a story that is half written on disk. |

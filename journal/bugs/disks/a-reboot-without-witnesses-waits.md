@@ -9,4 +9,4 @@
 **Fix.** None. [With no witnesses the wait is forced](../../decisions/waits-that-remain.md). After a suspension, or with three nodes a rack, there are cures that we did not build.
 
 **Test.** `WitnessesTest.soARebootWithAWholeRackGone…` and `OldDisksTest.aRunningMachineThatHasMissedTime…` demand the wait.
-For a newcomer with an old copy, `NewcomerRecordTest.norDoesItIfAFellowHomeStaysDown` is expected to fail.
+For a newcomer with an old copy, `NewcomerRecordTest.aBlackoutWhileANodeRejoinsNeedsNoOperatorThoughAFellowHomeStaysDown` is expected to fail.

@@ -59,7 +59,7 @@ final class EqualDigestRules {
       return false;
     }
     for (int each = A; each <= D; each++) {
-      boolean isAsked = each == peer || !scenario.has(Feature.TWO_EQUAL_DIGESTS);
+      boolean isAsked = each == peer || needsTheThird(state, home, peer);
       if (isAsked && contains(othersOf(state, home), each) && !hasHadDigest(state, home, each)) {
         return false;
       }
@@ -67,9 +67,15 @@ final class EqualDigestRules {
     return true;
   }
 
-  /// Both other homes have spoken since they heard of this start.
-  void onCaughtUp(ModelState state, int home) {
-    for (int each = A; each <= D; each++) {
+  /// A cleared home has lost no pledge that anybody relied on (R18).
+  private boolean needsTheThird(ModelState state, int home, int peer) {
+    return !scenario.has(Feature.TWO_EQUAL_DIGESTS)
+        && !(witnesses.isCleared(state, home) && witnesses.mayBeTheOnlySource(state, home, peer));
+  }
+
+  /// The homes that it went by have spoken since they heard of this start.
+  void onCaughtUp(ModelState state, int home, int peer) {
+    for (int each = A; needsTheThird(state, home, peer) && each <= D; each++) {
       if (contains(othersOf(state, home), each) && !isNoted(state, home, each)) {
         model.hearOfStart(state, home, each);
       }

@@ -1,15 +1,21 @@
 package org.quillhouse.trials.model;
 
 import static org.quillhouse.trials.model.Scenario.Feature.CLONE;
+import static org.quillhouse.trials.model.Scenario.Feature.EQUAL_DIGESTS;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
 import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
+import static org.quillhouse.trials.model.Scenario.Feature.MAY_STALL;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
+import static org.quillhouse.trials.model.Scenario.Feature.REBOOT_B;
+import static org.quillhouse.trials.model.Scenario.Feature.RECORDS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
+import static org.quillhouse.trials.model.Scenario.Feature.SNAPSHOT_A;
 import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
+import static org.quillhouse.trials.model.Scenario.Feature.UNUSED_MOVE;
 import static org.quillhouse.trials.model.Scenario.Feature.WIPE;
 
 import java.util.List;
@@ -28,7 +34,8 @@ public final class ModelCommand implements Callable<Integer> {
           Scenario.of(READ, MOVE, WIPE, ROLLBACK, TWICE),
           Scenario.of(READ, GUEST, WIPE, ROLLBACK),
           Scenario.of(READ, MOVE, WIPE, PUT_BACK),
-          Scenario.of(FORGER, CLONE, WIPE, ROLLBACK, TWICE),
+          Scenario.of(FORGER, CLONE, WIPE, ROLLBACK, TWICE, EQUAL_DIGESTS),
+          Scenario.of(MOVE, RECORDS, SNAPSHOT_A, REBOOT_B, UNUSED_MOVE, MAY_STALL),
           Scenario.of(FORGER, MOVE, WIPE, ROLLBACK),
           Scenario.of(FORGER, MOVE, MOVE_BACK, REBASE),
           Scenario.of(FORGER, GUEST, WIPE, ROLLBACK));

@@ -35,6 +35,9 @@ final class ModelNode {
   boolean knowsSaved;
   boolean inSync;
 
+  /// For A and B: whether both other old homes have said that the newcomer has never voted.
+  boolean hasHeardOfNoVote;
+
   /// A set of nodes, as bits.
   int caughtUpWith;
 
@@ -89,6 +92,7 @@ final class ModelNode {
   void restart() {
     knowsSaved = false;
     inSync = false;
+    hasHeardOfNoVote = false;
     caughtUpWith = 0;
   }
 

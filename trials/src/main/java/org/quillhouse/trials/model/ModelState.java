@@ -103,6 +103,7 @@ final class ModelState {
     }
     joining = JOININGS[in.take(2)];
     isFinishing = in.takeFlag();
+    nodes[A].hasHeardOfNoVote = in.takeFlag();
     in = new BitPacker(packedRest);
     shown = in.take(2);
     placement = in.take(2);
@@ -134,6 +135,7 @@ final class ModelState {
     }
     reboots = new RebootState(in);
     noted = NotedDigest.unpack(in);
+    nodes[B].hasHeardOfNoVote = in.takeFlag();
   }
 
   /// A new cluster, whose three homes are in sync.
@@ -172,7 +174,9 @@ final class ModelState {
     for (ModelNode node : nodes) {
       node.packInto(out, true);
     }
-    out.put(joining.ordinal(), 2).put(isFinishing);
+    out.put(joining.ordinal(), 2)
+        .put(isFinishing)
+        .put(nodes[A].hasHeardOfNoVote && nodes[A].copied);
     return out.word();
   }
 
@@ -184,6 +188,7 @@ final class ModelState {
     reboots.isVoteOfBStale &= contains(guestVotes, B);
     reboots.packInto(out);
     (nodes[noted.home()].isCopying() ? noted : NotedDigest.NONE).packInto(out);
+    out.put(nodes[B].hasHeardOfNoVote && nodes[B].copied);
     return out.word();
   }
 

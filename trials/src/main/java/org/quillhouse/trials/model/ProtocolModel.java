@@ -44,6 +44,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.REBASE_ON_TWO;
 import static org.quillhouse.trials.model.Scenario.Feature.REBOOT;
 import static org.quillhouse.trials.model.Scenario.Feature.REBOOT_B;
 import static org.quillhouse.trials.model.Scenario.Feature.RECORDS;
+import static org.quillhouse.trials.model.Scenario.Feature.RECOVER_UNASKED;
 import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESSOR;
 import static org.quillhouse.trials.model.Scenario.Feature.REFUSE_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
@@ -55,6 +56,8 @@ import static org.quillhouse.trials.model.Scenario.Feature.TRUST_COPY;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_DIGESTS;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_OWN_VOTES;
 import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
+import static org.quillhouse.trials.model.Scenario.Feature.TWO_RECORDS;
+import static org.quillhouse.trials.model.Scenario.Feature.UNUSED_MOVE;
 import static org.quillhouse.trials.model.Scenario.Feature.WIPE;
 import static org.quillhouse.trials.model.Scenario.Feature.WITNESSES;
 
@@ -166,6 +169,7 @@ final class ProtocolModel {
             digests.rememberDigest(state, node, peer, steps);
           }
         }
+        hearOfNoVote(state, node, steps);
         takeForwardedOffer(state, node, steps);
         dropStalePledge(state, node, steps);
         becomeInSync(state, node, steps);
@@ -645,8 +649,45 @@ final class ProtocolModel {
 
   /// Whom a home may catch up from: another home, or the former home if this is a newcomer that
   /// still has the disk with which it asked to join.
-  private static boolean mayCopyFrom(ModelState state, int home, int peer) {
-    return state.isHome(peer) || (!state.nodes[home].complete && state.nodes[home].askedToJoin);
+  private boolean mayCopyFrom(ModelState state, int home, int peer) {
+    return state.isHome(peer)
+        || (!state.nodes[home].complete && state.nodes[home].askedToJoin)
+        || goesByTheOldHomes(state, home);
+  }
+
+  /// A rebooted home asks the other two old homes whether the newcomer has registered (R16).
+  private void hearOfNoVote(ModelState state, int home, Steps steps) {
+    ModelNode self = state.nodes[home];
+    if (!scenario.has(UNUSED_MOVE) || home > B || !self.isUnverified() || self.placement != 1) {
+      return;
+    }
+    IntPredicate saysSo =
+        it ->
+            it != home
+                && state.records[it] == JOINED
+                && (state.nodes[it].isSource() || state.nodes[it].isUnverified())
+                && witnesses.mayMeet(state, home, it)
+                && witnesses.mayConfirmStart(state, home, it);
+    if (!self.hasHeardOfNoVote
+        && countRecords(state, 1, saysSo) >= (scenario.has(TWO_RECORDS) ? 1 : 2)) {
+      steps.automatic(
+          "%s hears that D has never voted",
+          home,
+          next -> {
+            IntStream.rangeClosed(A, C).filter(saysSo).forEach(it -> hearOfStart(next, home, it));
+            next.nodes[home].hasHeardOfNoVote = true;
+            next.nodes[home].caughtUpWith = 0;
+          });
+    }
+  }
+
+  /// Whether C is a source of `home` in the place of D.
+  private static boolean goesByTheOldHomes(ModelState state, int home) {
+    ModelNode self = state.nodes[home];
+    return self.hasHeardOfNoVote
+        && self.isUnverified()
+        && self.placement == 1
+        && state.records[home] == JOINED;
   }
 
   private void catchUp(ModelState state, int home, int peer, Steps steps) {
@@ -685,7 +726,7 @@ final class ProtocolModel {
             next -> {
               hearOfStart(next, home, peer);
               if (isByDigests) {
-                digests.onCaughtUp(next, home);
+                digests.onCaughtUp(next, home, peer);
               }
               forgetRecord(next, home);
               if (scenario.has(RECORDS)) {
@@ -702,7 +743,7 @@ final class ProtocolModel {
           peer,
           next -> {
             if (isByDigests) {
-              digests.onCaughtUp(next, home);
+              digests.onCaughtUp(next, home, peer);
             }
             if (home == D && next.staleAtD && passesOnRestart(next, peer)) {
               next.nodes[D].caughtUpWith &= ~setOf(next.victim);
@@ -772,7 +813,9 @@ final class ProtocolModel {
   private boolean hasEnoughSources(ModelState state, int home) {
     ModelNode self = state.nodes[home];
     int sources = self.caughtUpWith;
-    if (self.complete) {
+    if (goesByTheOldHomes(state, home) && Integer.bitCount(sources & homesAt(0)) == 2) {
+      return true;
+    } else if (self.complete) {
       return Integer.bitCount(sources & homesAt(self.placement)) >= (self.copied ? 2 : 1);
     }
     if (reliesOnOldDisks(state, home) && Integer.bitCount(sources) < 3) {
@@ -816,7 +859,7 @@ final class ProtocolModel {
           home,
           next -> {
             ModelNode node = next.nodes[home];
-            if (node.copied) {
+            if (node.copied && !goesByTheOldHomes(next, home)) {
               forgetRecord(next, home);
             }
             if (!node.isSource()) {
@@ -901,7 +944,9 @@ final class ProtocolModel {
     IntPredicate showsNeverComplete =
         it -> state.nodes[it].complete && state.records[it] != MAY_BE_COMPLETE;
     if (state.joining == Joining.IN_DOUBT
-        && (countRecords(state, 1, showsNeverComplete) >= 2 || witnesses.isCleared(state, D))) {
+        && (countRecords(state, 1, showsNeverComplete) >= 2
+            || witnesses.isCleared(state, D)
+            || scenario.has(RECOVER_UNASKED))) {
       steps.automatic(
           "%s hears that it has never been complete",
           D, next -> joinAgain(next, Joining.NEVER_COMPLETE));
@@ -1269,6 +1314,7 @@ final class ProtocolModel {
       // A copied folder starts its catch-up again when it reaches the new incarnation, so it cannot
       // add that to an earlier catch-up with the other home.
       other.caughtUpWith &= other.copied ? setOf(node) : ~0;
+      other.hasHeardOfNoVote &= node == D;
     }
     if (state.nodes[C].placement == 2) {
       // Only D is slow to notice that a connection has ended.

@@ -50,6 +50,9 @@ record Scenario(Set<Feature> features) {
     COVER,
     /// A home that is copying skips a story of which all three homes have had one digest (R12).
     EQUAL_DIGESTS,
+    /// With `RECORDS`: the home that was replaced stands in for a newcomer that has never voted, as
+    /// a source of a rebooted home (R16).
+    UNUSED_MOVE,
     /// A goes back to any earlier state of its disk, which looks like a reboot.
     SNAPSHOT_A,
     /// The same for the home that a move replaces.
@@ -165,7 +168,12 @@ record Scenario(Set<Feature> features) {
     /// With `EQUAL_DIGESTS`: equal digests count though they include a quarantine (R12).
     EQUAL_IN_QUARANTINE,
     /// With `EQUAL_DIGESTS`: the third home's digest counts though it is no source (R12).
-    ANY_THIRD_DIGEST
+    ANY_THIRD_DIGEST,
+    /// With `UNUSED_MOVE`: two old homes' records are enough to show that it has never voted (R16).
+    TWO_RECORDS,
+    /// A newcomer whose disk may be old takes all that the three old homes have, pledges included,
+    /// as under `cluster recover`, though it may have been complete since (R16).
+    RECOVER_UNASKED
   }
 
   static Scenario of(Feature first, Feature... more) {

@@ -51,7 +51,7 @@ final class Operator {
     REBOOT_AND_LOST_DISK("operator: a reboot without witnesses, and a lost disk"),
     GIVEN_UP_NEWCOMER("operator: a lost disk after a newcomer was given up"),
     RIVALS("operator: a lost disk and rival placements"),
-    /// `NewcomerRecordTest.norDoesItIfTheWitnessesStayDown`.
+    /// The newcomer had registered, as when it was just about to become complete.
     REBOOT_DURING_MOVE("open bug: a reboot during a move"),
     /// The same bug: such a newcomer cannot count the former home as a source.
     REBOOTED_NEWCOMER("open bug: a rebooted newcomer and a lost disk"),
@@ -192,7 +192,7 @@ final class Operator {
 
   /// For `cluster recover --trust-copy`.
   private Optional<Cause> causeToTrust(Placement placement) {
-    if (hasTwoHomesThatNeedNobody(placement)) {
+    if (hasTwoHomesThatNeedNobody(placement) || isUnusedMove(placement)) {
       return Optional.empty();
     } else if (!lostBy(placement).isEmpty()) {
       return Optional.of(Cause.REBOOT_AND_LOST_DISK);
@@ -200,6 +200,22 @@ final class Operator {
     return isMoving(placement) && !isPlainMove(placement)
         ? Optional.of(Cause.REBOOT_DURING_MOVE)
         : Optional.empty();
+  }
+
+  /// Whether all four nodes run, and the three old homes have lost nothing and show that the newest
+  /// has never voted (R16).
+  private boolean isUnusedMove(Placement placement) {
+    int shard = placement.shard();
+    return placement.replaced() != null
+        && withFormerHome(placement)
+            .allMatch(it ->
+                statusOf(it, shard).filter(view -> view.placement().equals(placement)).isPresent())
+        && placement.namesBefore().stream()
+            .map(cluster::server)
+            .allMatch(home ->
+                !lostBy(placement).contains(home)
+                    && home.facts().isComplete(shard)
+                    && home.facts().newcomerStage(shard) == NewcomerStage.JOINED);
   }
 
   /// Whether two complete homes have lost nothing, and each has witnesses if it has rebooted (R18).

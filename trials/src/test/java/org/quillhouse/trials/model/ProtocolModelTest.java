@@ -19,6 +19,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.DEAD_HOME;
 import static org.quillhouse.trials.model.Scenario.Feature.DELETE_EARLY;
 import static org.quillhouse.trials.model.Scenario.Feature.EARLY_QUARANTINE;
 import static org.quillhouse.trials.model.Scenario.Feature.EARLY_REBASE;
+import static org.quillhouse.trials.model.Scenario.Feature.EQUAL_DIGESTS;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGET_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGET_THE_REPLACED;
@@ -52,6 +53,9 @@ import static org.quillhouse.trials.model.Scenario.Feature.TRUST_COPY;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_DIGESTS;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_OWN_VOTES;
 import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
+import static org.quillhouse.trials.model.Scenario.Feature.TWO_EQUAL_DIGESTS;
+import static org.quillhouse.trials.model.Scenario.Feature.TWO_RECORDS;
+import static org.quillhouse.trials.model.Scenario.Feature.UNUSED_MOVE;
 import static org.quillhouse.trials.model.Scenario.Feature.UNWITNESSED_CHANGE;
 import static org.quillhouse.trials.model.Scenario.Feature.UNWITNESSED_MOVES;
 import static org.quillhouse.trials.model.Scenario.Feature.UNWITNESSED_PLEDGES;
@@ -72,7 +76,7 @@ class ProtocolModelTest {
         Scenario.of(READ, MOVE, WIPE, ROLLBACK),
         Scenario.of(READ, WIPE, PUT_BACK),
         Scenario.of(READ, REBOOT, WIPE, ROLLBACK, TRUST_COPY),
-        Scenario.of(FORGER, WIPE),
+        Scenario.of(FORGER, WIPE, EQUAL_DIGESTS),
         Scenario.of(READ, WITNESSES, REBOOT, DEAD_HOME),
         Scenario.of(READ, WITNESSES, REBOOT, WIPE, ROLLBACK),
         Scenario.of(READ, WITNESSES, SNAPSHOT_A, MOVE, MAY_STALL),
@@ -87,6 +91,8 @@ class ProtocolModelTest {
         arguments(Scenario.of(READ, FORGER, ROLLBACK, NO_SEAL), LOST),
         arguments(Scenario.of(READ, ONE_VOTE), ONE_COPY),
         arguments(Scenario.of(FORGER, WIPE, TWICE, FORGET_PLEDGES), LOST),
+        arguments(Scenario.of(FORGER, WIPE, TWICE, EQUAL_DIGESTS, TWO_EQUAL_DIGESTS), LOST),
+        arguments(Scenario.of(MOVE, RECORDS, SNAPSHOT_A, UNUSED_MOVE, TWO_RECORDS), ONE_COPY),
         arguments(Scenario.of(FORGER, MOVE, COUNT_NEWCOMER), LOST),
         arguments(Scenario.of(FORGER, MOVE, MOVE_BACK, TRUST_OWN_VOTES), LOST),
         arguments(Scenario.of(READ, FORGER, MOVE, TRUST_DIGESTS), OLD_READ),

@@ -61,6 +61,21 @@ class EqualDigestsTest {
   }
 
   @Test
+  void aPowerCutThatCostsADiskLoadsNoStoryIfWitnessesClearTheOtherTwoHomes() {
+    var six = new ScriptedCluster(6, 1);
+    Author author = six.offer(six.a, "guilty");
+    six.passUntil(() -> six.isSaved(author));
+    six.hangUp();
+
+    six.restartWith(six.c, new DurableState());
+    six.reboot(six.world.cluster.servers());
+
+    assertThat(List.of(six.a, six.b, six.c))
+        .allMatch(home -> six.awaitInSync(home, 2_000) && loaded(home) == 0);
+    assertThat(six.read(six.c)).isEqualTo("guilty");
+  }
+
+  @Test
   void aLogThatCameAsBytesIsSettledSoonAfterwards() {
     save("guilty");
     scene.restartWith(c, new DurableState());

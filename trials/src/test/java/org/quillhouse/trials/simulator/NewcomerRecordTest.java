@@ -195,25 +195,88 @@ class NewcomerRecordTest {
   }
 
   @Test
-  void aBlackoutWhileANodeRejoinsNeedsNoOperatorIfThereAreWitnesses() {
-    boolean hasWitnesses = !a.witnesses().isEmpty();
-
+  void aBlackoutWhileANodeRejoinsNeedsNoOperator() {
     blackOutWhileCRejoins(List.of());
 
-    assertThat(scene.read(a)).isEqualTo(hasWitnesses ? "Verdict: " : NOT_NOW);
+    assertThat(scene.read(a)).isEqualTo("Verdict: ");
   }
 
   @Test
-  @KnownBug("it is still waiting")
-  void norDoesItIfTheWitnessesStayDown() {
+  void aBlackoutWhileANodeRejoinsNeedsNoOperatorThoughTheWitnessesStayDown() {
     blackOutWhileCRejoins(List.of(scene.spareBeside(a), scene.spareBeside(b)));
 
-    assertThat(scene.read(a)).as("it is still waiting").isNotEqualTo(NOT_NOW);
+    assertThat(scene.read(a)).isEqualTo("Verdict: ");
+    assertThat(List.of(a, b, c)).allMatch(home -> scene.awaitInSync(home, 0));
+  }
+
+  /// Only `a` and `c` have the verdict, as pledges. Then `a` forgets it, and `d` loses its disk
+  /// before it has voted.
+  @Test
+  void aSnapshotGetsItsWordsBackFromTheHomeThatANewcomerWithNoVoteReplaces() {
+    ScriptedCluster scene = new ScriptedCluster(6, 1, rules.withoutWitnesses());
+    SimServer a = scene.a;
+    SimServer b = scene.b;
+    SimServer c = scene.c;
+    SimServer d = scene.spareBeside(c);
+    DurableState snapshot = a.durableState().copy();
+    scene.join(d, c);
+    d.crash(true);
+    scene.partition(List.of(a, c));
+    Author author = scene.offer(a, "guilty");
+    scene.passUntil(() -> scene.isSaved(author));
+    scene.hangUp();
+    List.of(a, c).forEach(home -> home.crash(true));
+    nodeOf(b).learn(scene.granted());
+    scene.pass(3_000);
+    scene.partition();
+    var memory = new Disk.Delete(DiskLayout.fact(DiskLayout.Fact.PEER_PROGRESS, a.name()));
+    c.durableState().apply(List.of(memory));
+
+    scene.restartWith(a, snapshot.markedAsRebooted());
+    scene.restartWith(d, new DurableState());
+    scene.reboot(List.of(b, c));
+
+    // The oracle checks each answer, of which the first is the likeliest to be old.
+    for (int millis = 0; millis < 3_000; millis += 20) {
+      List.of(a, b).forEach(home -> home.read(STORY, _ -> {}));
+      scene.pass(20);
+    }
+    assertThat(scene.read(b)).isEqualTo("guilty");
+  }
+
+  /// Only `c` still knows that `d` has voted, and both disks that had the verdict are lost.
+  @Test
+  void twoOldHomesDoNotShowThatANewcomerHasNeverVoted() {
+    addNeighbour(a, b, c);
+    scene.join(d, c);
+    scene.cut(a, d);
+    List.of(a, b).forEach(home -> nodeOf(home).learn(scene.granted()));
+    scene.pass(500);
+    DurableState snapshot = b.durableState().copy();
+    removeNeighbour(snapshot);
+    assertThat(scene.recordedStage(b)).isEqualTo(NewcomerStage.JOINED);
+    scene.read(d);
+    scene.passUntil(() -> scene.recordedStage(c) == NewcomerStage.VOTING);
+    scene.pass(1_000);
+    a.crash(true);
+    saveOnlyOnBAndD();
+    assertThat(scene.recordedStage(a)).isEqualTo(NewcomerStage.JOINED);
+    scene.world.oracle.onTwoDisksLost(SHARD);
+    b.replaceDisk(snapshot);
+    d.replaceDisk(new DurableState());
+    var memory = new Disk.Delete(DiskLayout.fact(DiskLayout.Fact.PEER_PROGRESS, b.name()));
+    List.of(a, c).forEach(home -> home.durableState().apply(List.of(memory)));
+    List.of(scene.spareBeside(a), scene.spareBeside(b)).forEach(it -> it.crash(true));
+
+    List.of(a, b, c, d).forEach(this::reboot);
+    scene.pass(5_000);
+
+    assertThat(scene.read(a)).isEqualTo(NOT_NOW);
   }
 
   @Test
   @KnownBug("it is still waiting")
-  void norDoesItIfAFellowHomeStaysDown() {
+  void aBlackoutWhileANodeRejoinsNeedsNoOperatorThoughAFellowHomeStaysDown() {
     blackOutWhileCRejoins(List.of(b));
 
     assertThat(scene.read(a)).as("it is still waiting").isNotEqualTo(NOT_NOW);

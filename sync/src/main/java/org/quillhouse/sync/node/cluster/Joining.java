@@ -147,6 +147,7 @@ final class Joining {
       return;
     }
     registration.onAnswer(home, answer);
+    shard.unusedMove.onAnswer(home, answer);
     if (!mustRegister() || shard.isWriting()) {
       return;
     }

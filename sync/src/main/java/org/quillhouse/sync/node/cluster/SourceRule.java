@@ -13,6 +13,7 @@ import org.quillhouse.sync.protocol.Completeness;
 /// others (R11, R15, R16, R18, R19). Every answer follows from the components, and changes nothing.
 ///
 /// @param hasCoverRecord whether the [RefillCover] is on disk
+/// @param isMoveUnused whether an [UnusedMove] is shown
 /// @param seenWhole the number of the last placement under which it saw three complete homes
 /// @param namedFormerHomes the [FormerHomes] that the operator last named, which count only while
 ///   the replica is recovering
@@ -23,6 +24,7 @@ record SourceRule(
     ReplicaState state,
     JoinRequest request,
     boolean hasCoverRecord,
+    boolean isMoveUnused,
     int seenWhole,
     List<String> namedFormerHomes,
     Predicate<String> isKnownToBeCleared,
@@ -92,12 +94,15 @@ record SourceRule(
     // This disk replaces another. Its sources must have recorded this incarnation first, so that
     // nobody counts the other disk's votes any more, and so that it is detected if it returns
     // (R15).
-    List<String> sources = state.mayBeOld() || isRecovering() ? homes.others() : sources();
     Map<String, Completeness> counted = new HashMap<>(caughtUpWith);
-    counted
-        .keySet()
-        .removeIf(name -> !sources.contains(name) || !evidence.knowsThisIncarnation(name));
+    counted.keySet().removeIf(name -> !evidence.knowsThisIncarnation(name));
     counted.values().removeIf(claim -> !mayCopyFrom(claim));
+    if (isMoveUnused
+        && homes.placement().namesBefore().stream()
+            .allMatch(name -> name.equals(homes.self()) || counted.containsKey(name))) {
+      return true;
+    }
+    counted.keySet().retainAll(state.mayBeOld() || isRecovering() ? homes.others() : sources());
     if (isCovered() && counted.keySet().containsAll(homes.others())) {
       return true;
     }
@@ -183,12 +188,14 @@ record SourceRule(
   }
 
   /// Whether this home must adopt what `peer` has pledged. That is so for the other homes and for
-  /// the home that it replaces, or for all former homes if the shard is being recovered. Any other
-  /// node's pledges may be stale.
+  /// the home that it replaces, or for all former homes if the shard is being recovered. In an
+  /// [UnusedMove] it is so for the former home too. Any other node's pledges may be stale.
   boolean isBoundBy(String peer) {
     return homes.slotOf(peer) >= 0
         || awaitedFormerHomes().contains(peer)
-        || (isRecovering() ? formerHome() : predecessor()).filter(peer::equals).isPresent();
+        || (isRecovering() || isMoveUnused ? formerHome() : predecessor())
+            .filter(peer::equals)
+            .isPresent();
   }
 
   /// The nodes without which this home may not be rebuilt, however long they are silent. Only the
@@ -266,6 +273,14 @@ record SourceRule(
   /// helped to save is on both other homes, so one source is enough (R18).
   boolean isCleared() {
     return state == ReplicaState.UNVERIFIED && evidence.isClearedByWitnesses();
+  }
+
+  /// Whether one equal digest is enough (R12). The model has not checked that for a shard that
+  /// moves.
+  boolean mayRelyOnlyOn(String home, Completeness claim) {
+    return isCleared()
+        && seenWhole == homes.placement().number()
+        && mayBeTheOnlySource(Map.entry(home, claim));
   }
 
   /// Another disk may have run in this one's place, unknown to this one's witnesses. It could not

@@ -88,12 +88,22 @@ final class SourceSummaries {
   ///
   /// No home then has a rival to any of its steps, or will object to one. That is all that three
   /// votes show, so it does not matter who has pledged the steps, or knows them to be saved.
-  boolean areEqualOn(String story) {
+  ///
+  /// A cleared home has lost no pledge that anybody relied on (R18), so it needs only the digest of
+  /// a `source` that it may rely on alone.
+  boolean areEqualOn(String story, String source) {
     int bucket = shards.bucketOf(story);
     long own = shard.digests().bucket(bucket);
     return !shard.isRecovering()
         && shard.digests().formOf(story) != StoryForm.DISPUTED
-        && shard.otherHomes().stream().allMatch(home -> hasHad(home, bucket, own));
+        && homesToGoBy(source).stream().allMatch(home -> hasHad(home, bucket, own));
+  }
+
+  private List<String> homesToGoBy(String source) {
+    Summary summary = summaries.get(source);
+    return summary != null && shard.rule().mayRelyOnlyOn(source, summary.claim())
+        ? List.of(source)
+        : shard.otherHomes();
   }
 
   private boolean hasHad(String home, int bucket, long digest) {

@@ -61,18 +61,18 @@ class SourceSummariesTest {
     node.c.matches(Completeness.PARTIAL);
     node.b.matches(Completeness.COMPLETE);
 
-    assertThat(node.shard().summaries.areEqualOn(STORY)).isFalse();
+    assertThat(node.shard().summaries.areEqualOn(STORY, "b")).isFalse();
   }
 
   @Test
   void aDigestNoLongerCountsOnceItsHomeHasTakenBackItsClaim() {
     node.c.matches(Completeness.COMPLETE);
     node.b.matches(Completeness.COMPLETE);
-    assertThat(node.shard().summaries.areEqualOn(STORY)).isTrue();
+    assertThat(node.shard().summaries.areEqualOn(STORY, "b")).isTrue();
 
     node.shard().onClaim("c", Completeness.PARTIAL);
 
-    assertThat(node.shard().summaries.areEqualOn(STORY)).isFalse();
+    assertThat(node.shard().summaries.areEqualOn(STORY, "b")).isFalse();
   }
 
   @Test
@@ -81,7 +81,7 @@ class SourceSummariesTest {
     node.c.disconnect();
     node.b.matches(Completeness.COMPLETE);
 
-    assertThat(node.shard().summaries.areEqualOn(STORY)).isFalse();
+    assertThat(node.shard().summaries.areEqualOn(STORY, "b")).isFalse();
   }
 
   @Test
