@@ -51,9 +51,6 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   /// The same for one that was denied, in case its user has been added since.
   private static final int DENIED_MILLIS = 1_500;
 
-  /// A laptop sends standalone offers long before its table has this many.
-  private static final int MAX_TABLE_AUTHORS = 10_000;
-
   /// An offer on a watch may lie unread, as part of what any subscription costs.
   private static final int MAX_HEDGE_BYTES = 2 << 10;
 
@@ -115,7 +112,6 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   private final Quotas quotas;
   private final StoryNeeds needs;
   private final VerifiedSteps verified = new VerifiedSteps();
-  private final AuthorTable offerAuthors = new AuthorTable();
   private final SubscriptionMemory memory;
   private final Steering steering;
   private LostSteps lostSteps = LostSteps.NONE;
@@ -123,17 +119,13 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   private boolean hasOffered;
   private boolean hasReadOnWatch;
 
-  /// What the laptop last said of a large transaction, and what it had said before the offer that
-  /// is being taken.
-  private long toldFingerprint;
+  /// Made at the first offer that is read, since most subscriptions never have one.
+  private @Nullable OfferIntake intake;
 
-  private long uploadFingerprint;
   private Runnable whenCurrent = () -> {};
   private Runnable cancelWait = () -> {};
-  private @Nullable UnsavedPages unsavedPages;
   private @Nullable ReturningLaptop returning;
   private @Nullable SubscriptionAccess access;
-  private @Nullable EmbargoNotes embargoNotes;
 
   /// It does nothing until it is told to load its story.
   public LaptopSubscriber(
@@ -176,7 +168,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   @Override
   public long uploadFingerprint() {
-    return uploadFingerprint;
+    return intake == null ? 0 : intake.uploadFingerprint();
   }
 
   /// Another user's edit that is returned was saved once, and no receipt says in what role.
@@ -262,7 +254,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   boolean takesRequests() {
     if (access == null
         || !access.takesRequests()
-        || (embargoNotes != null && embargoNotes.isWaiting())
+        || (intake != null && intake.isWaiting())
         || (isStandby() && state() != State.WATCHING)) {
       return false;
     }
@@ -402,10 +394,10 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   void handle(ServedStory story, Request.OnSubscription request) {
     switch (request) {
       case Request.Offer offer when isStandby() -> onHedge(story, offer);
-      case Request.Offer offer -> onOffer(story, offer);
+      case Request.Offer offer -> intake().onOffer(story, offer);
       case Request.ShowReceipts shown -> editReturn(story).onReceipts(shown);
       case Request.Return returned -> editReturn(story).onReturn(returned);
-      case Request.Upload upload -> toldFingerprint = upload.fingerprint();
+      case Request.Upload upload -> intake().onUpload(upload);
       case Request.More _ when isStandby() -> story.audience().standbys().onInsisted(this);
       case Request.More _ -> onMore();
       case Request.Here here -> story.presenceTable().onHere(this, here.presenceBytes());
@@ -417,13 +409,13 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   private void onHedge(ServedStory story, Request.Offer offer) {
     if (role == Role.WRITER) {
       story.audience().standbys().wake();
-      onOffer(story, offer);
+      intake().onOffer(story, offer);
     } else if (!offer.standalone()
         || OfferQueue.isPage(offer.batch())
         || offer.batch().length > MAX_HEDGE_BYTES) {
       refuse(true, "a watch takes only small standalone offers");
     } else {
-      story.audience().standbys().onOffer(this, () -> session.guard(() -> onOffer(story, offer)));
+      story.audience().standbys().onOffer(this, () -> session.guard(() -> intake().onOffer(story, offer)));
     }
   }
 
@@ -440,86 +432,17 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     return acks;
   }
 
-  private void onOffer(ServedStory story, Request.Offer offer) {
-    // An offer that adds to the subscription's table must be decoded even to be refused.
-    if (offer.standalone() && refuseIfTooFast()) {
-      return;
+  private OfferIntake intake() {
+    if (intake == null) {
+      intake = new OfferIntake(this, session, context, memory, role == Role.STANDBY);
     }
-    long fingerprint = toldFingerprint;
-    if (offer.standalone() && OfferQueue.isPage(offer.batch())) {
-      offers(story)
-          .addPage(
-              offer.batch(),
-              checked -> {
-                if (!refuseIfTooFast()) {
-                  take(story, checked, fingerprint);
-                }
-              });
-      return;
-    }
-    List<Edit> edits =
-        offer.standalone()
-            ? Batch.decode(offer.batch(), Protocol.MAX_BATCH_WEIGHT)
-            : Batch.decode(offer.batch(), offerAuthors, Protocol.MAX_BATCH_WEIGHT);
-    if (offerAuthors.size() > MAX_TABLE_AUTHORS) {
-      throw new MalformedException("too many authors on one subscription");
-    }
-    if (!memory.tryKeepTable(offerAuthors.size())) {
-      decline(Limit.KEPT_BYTES);
-      return;
-    }
-    CheckedBatch batch = CheckedBatch.of(edits, context.checksum());
-    if (hasWaitingOffers()) {
-      offers(story).addEdits(batch, _ -> take(story, batch, fingerprint));
-    } else {
-      take(story, batch, fingerprint);
-    }
-  }
-
-  private boolean refuseIfTooFast() {
-    Limit exceededLimit = session.exceededLimit();
-    if (exceededLimit != null) {
-      refuse(exceededLimit);
-    }
-    return exceededLimit != null;
-  }
-
-  private void take(ServedStory story, CheckedBatch batch, long fingerprint) {
-    List<Edit> edits = batch.edits();
-    uploadFingerprint = fingerprint;
-    if (!session.mayOffer(this, edits)) {
-      return;
-    }
-    if (embargoNotes == null && !session.isEditor() && EmbargoNotes.areNeededFor(edits)) {
-      embargoNotes = new EmbargoNotes(this, story, context);
-    }
-    if (embargoNotes == null) {
-      save(story, batch);
-    } else {
-      embargoNotes.before(
-          session.isEditor() ? List.of() : edits, () -> session.guard(() -> save(story, batch)));
-    }
-  }
-
-  private void save(ServedStory story, CheckedBatch batch) {
-    List<Edit> edits = batch.edits();
-    if (role == Role.STANDBY && !edits.isEmpty() && tryKeepAuthor(edits.getFirst().author())) {
-      // It begins at the first unacknowledged step, so it vouches for the rest as an Open does.
-      verified.raiseTo(edits.getFirst().author(), edits.getFirst().number());
-    }
-    if (batch.isPage()) {
-      unsavedPages = unsavedPages == null ? new UnsavedPages() : unsavedPages;
-      unsavedPages.add(batch, context.clock().nowMillis());
-    }
-    story.saver().offer(this, batch);
+    return intake;
   }
 
   @Override
   boolean mustPausePages() {
     ServedStory story = story();
-    return story != null
-        && unsavedPages != null
-        && unsavedPages.isFull(story.replica(), context.clock().nowMillis());
+    return story != null && intake != null && intake.mustPausePages(story);
   }
 
   /// The weight of those of `edits` whose steps the story has already.

@@ -1,0 +1,160 @@
+package org.quillhouse.sync.node.serving;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.node.access.AccessPolicy;
+import org.quillhouse.sync.node.access.LostList;
+import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.memory.StoryNeeds;
+import org.quillhouse.sync.node.memory.StorySubscription;
+import org.quillhouse.sync.node.pacing.OfferQueue;
+import org.quillhouse.sync.node.pacing.UnsavedPages;
+import org.quillhouse.sync.node.replica.CatchUp;
+import org.quillhouse.sync.node.replica.CheckedBatch;
+import org.quillhouse.sync.node.replica.ReceiptIssuer;
+import org.quillhouse.sync.node.returns.EditReturn;
+import org.quillhouse.sync.node.saving.LaptopSender;
+import org.quillhouse.sync.node.saving.VerifiedSteps;
+import org.quillhouse.sync.protocol.Need;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.ReplicationRequest;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.sync.quota.Quotas;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
+import org.quillhouse.sync.node.serving.LaptopSubscriber.LaptopCaller;
+
+/// Takes one laptop's offers to the story's saver, in their order. On the way each is decoded,
+/// checked against what its user may do, and made to wait for any note of an embargo.
+final class OfferIntake {
+  /// A laptop sends standalone offers long before its table has this many.
+  private static final int MAX_TABLE_AUTHORS = 10_000;
+
+  private final LaptopSubscriber laptop;
+  private final LaptopCaller session;
+  private final NodeContext context;
+  private final SubscriptionMemory memory;
+  private final boolean isForStandby;
+  private final AuthorTable offerAuthors = new AuthorTable();
+
+  /// What the laptop last said of a large transaction, and what it had said before the offer that
+  /// is being taken.
+  private long toldFingerprint;
+
+  private long uploadFingerprint;
+  private @Nullable UnsavedPages unsavedPages;
+  private @Nullable EmbargoNotes embargoNotes;
+
+  OfferIntake(LaptopSubscriber laptop, LaptopCaller session, NodeContext context, SubscriptionMemory memory, boolean isForStandby) {
+    this.laptop = laptop;
+    this.session = session;
+    this.context = context;
+    this.memory = memory;
+    this.isForStandby = isForStandby;
+  }
+
+  long uploadFingerprint() {
+    return uploadFingerprint;
+  }
+
+  /// Whether an offer waits for the note of an embargo, and so later requests must too.
+  boolean isWaiting() {
+    return embargoNotes != null && embargoNotes.isWaiting();
+  }
+
+  boolean mustPausePages(ServedStory story) {
+    return unsavedPages != null && unsavedPages.isFull(story.replica(), context.clock().nowMillis());
+  }
+
+  void onUpload(Request.Upload upload) {
+    toldFingerprint = upload.fingerprint();
+  }
+
+  void onOffer(ServedStory story, Request.Offer offer) {
+    // An offer that adds to the subscription's table must be decoded even to be refused.
+    if (offer.standalone() && refuseIfTooFast()) {
+      return;
+    }
+    long fingerprint = toldFingerprint;
+    if (offer.standalone() && OfferQueue.isPage(offer.batch())) {
+      laptop.offers(story)
+          .addPage(
+              offer.batch(),
+              checked -> {
+                if (!refuseIfTooFast()) {
+                  take(story, checked, fingerprint);
+                }
+              });
+      return;
+    }
+    List<Edit> edits =
+        offer.standalone()
+            ? Batch.decode(offer.batch(), Protocol.MAX_BATCH_WEIGHT)
+            : Batch.decode(offer.batch(), offerAuthors, Protocol.MAX_BATCH_WEIGHT);
+    if (offerAuthors.size() > MAX_TABLE_AUTHORS) {
+      throw new MalformedException("too many authors on one subscription");
+    }
+    if (!memory.tryKeepTable(offerAuthors.size())) {
+      laptop.decline(Limit.KEPT_BYTES);
+      return;
+    }
+    CheckedBatch batch = CheckedBatch.of(edits, context.checksum());
+    if (laptop.hasWaitingOffers()) {
+      laptop.offers(story).addEdits(batch, _ -> take(story, batch, fingerprint));
+    } else {
+      take(story, batch, fingerprint);
+    }
+  }
+
+  private boolean refuseIfTooFast() {
+    Limit exceededLimit = session.exceededLimit();
+    if (exceededLimit != null) {
+      laptop.refuse(exceededLimit);
+    }
+    return exceededLimit != null;
+  }
+
+  private void take(ServedStory story, CheckedBatch batch, long fingerprint) {
+    List<Edit> edits = batch.edits();
+    uploadFingerprint = fingerprint;
+    if (!session.mayOffer(laptop, edits)) {
+      return;
+    }
+    if (embargoNotes == null && !session.isEditor() && EmbargoNotes.areNeededFor(edits)) {
+      embargoNotes = new EmbargoNotes(laptop, story, context);
+    }
+    if (embargoNotes == null) {
+      save(story, batch);
+    } else {
+      embargoNotes.before(
+          session.isEditor() ? List.of() : edits, () -> session.guard(() -> save(story, batch)));
+    }
+  }
+
+  private void save(ServedStory story, CheckedBatch batch) {
+    List<Edit> edits = batch.edits();
+    if (isForStandby && !edits.isEmpty() && laptop.tryKeepAuthor(edits.getFirst().author())) {
+      // It begins at the first unacknowledged step, so it vouches for the rest as an Open does.
+      laptop.verified().raiseTo(edits.getFirst().author(), edits.getFirst().number());
+    }
+    if (batch.isPage()) {
+      unsavedPages = unsavedPages == null ? new UnsavedPages() : unsavedPages;
+      unsavedPages.add(batch, context.clock().nowMillis());
+    }
+    story.saver().offer(laptop, batch);
+  }
+}
