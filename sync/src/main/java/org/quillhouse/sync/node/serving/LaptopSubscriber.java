@@ -13,23 +13,18 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.memory.StoryNeeds;
 import org.quillhouse.sync.node.memory.StorySubscription;
 import org.quillhouse.sync.node.pacing.OfferQueue;
-import org.quillhouse.sync.node.pacing.UnsavedPages;
 import org.quillhouse.sync.node.replica.CatchUp;
-import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.replica.ReceiptIssuer;
 import org.quillhouse.sync.node.returns.EditReturn;
 import org.quillhouse.sync.node.saving.LaptopSender;
 import org.quillhouse.sync.node.saving.VerifiedSteps;
 import org.quillhouse.sync.protocol.Need;
-import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.ReplicationRequest;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
-import org.quillhouse.text.codec.AuthorTable;
-import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -415,7 +410,10 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
         || offer.batch().length > MAX_HEDGE_BYTES) {
       refuse(true, "a watch takes only small standalone offers");
     } else {
-      story.audience().standbys().onOffer(this, () -> session.guard(() -> intake().onOffer(story, offer)));
+      story
+          .audience()
+          .standbys()
+          .onOffer(this, () -> session.guard(() -> intake().onOffer(story, offer)));
     }
   }
 

@@ -1,42 +1,19 @@
 package org.quillhouse.sync.node.serving;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.sync.node.access.AccessPolicy;
-import org.quillhouse.sync.node.access.LostList;
-import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.NodeContext;
-import org.quillhouse.sync.node.memory.StoryNeeds;
-import org.quillhouse.sync.node.memory.StorySubscription;
 import org.quillhouse.sync.node.pacing.OfferQueue;
 import org.quillhouse.sync.node.pacing.UnsavedPages;
-import org.quillhouse.sync.node.replica.CatchUp;
 import org.quillhouse.sync.node.replica.CheckedBatch;
-import org.quillhouse.sync.node.replica.ReceiptIssuer;
-import org.quillhouse.sync.node.returns.EditReturn;
-import org.quillhouse.sync.node.saving.LaptopSender;
-import org.quillhouse.sync.node.saving.VerifiedSteps;
-import org.quillhouse.sync.protocol.Need;
+import org.quillhouse.sync.node.serving.LaptopSubscriber.LaptopCaller;
 import org.quillhouse.sync.protocol.Protocol;
-import org.quillhouse.sync.protocol.ReplicationRequest;
-import org.quillhouse.sync.protocol.Reply;
-import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.quota.Limit;
-import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.text.codec.AuthorTable;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.MalformedException;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.edit.Id;
-import org.quillhouse.text.history.History;
-import org.quillhouse.text.history.Version;
-import org.quillhouse.sync.node.serving.LaptopSubscriber.LaptopCaller;
 
 /// Takes one laptop's offers to the story's saver, in their order. On the way each is decoded,
 /// checked against what its user may do, and made to wait for any note of an embargo.
@@ -59,7 +36,12 @@ final class OfferIntake {
   private @Nullable UnsavedPages unsavedPages;
   private @Nullable EmbargoNotes embargoNotes;
 
-  OfferIntake(LaptopSubscriber laptop, LaptopCaller session, NodeContext context, SubscriptionMemory memory, boolean isForStandby) {
+  OfferIntake(
+      LaptopSubscriber laptop,
+      LaptopCaller session,
+      NodeContext context,
+      SubscriptionMemory memory,
+      boolean isForStandby) {
     this.laptop = laptop;
     this.session = session;
     this.context = context;
@@ -77,7 +59,8 @@ final class OfferIntake {
   }
 
   boolean mustPausePages(ServedStory story) {
-    return unsavedPages != null && unsavedPages.isFull(story.replica(), context.clock().nowMillis());
+    return unsavedPages != null
+        && unsavedPages.isFull(story.replica(), context.clock().nowMillis());
   }
 
   void onUpload(Request.Upload upload) {
@@ -91,7 +74,8 @@ final class OfferIntake {
     }
     long fingerprint = toldFingerprint;
     if (offer.standalone() && OfferQueue.isPage(offer.batch())) {
-      laptop.offers(story)
+      laptop
+          .offers(story)
           .addPage(
               offer.batch(),
               checked -> {
