@@ -240,3 +240,25 @@ test("a bulk merge leaves out a transaction whose end has not come, and says whe
 
   expect(merge.finish()).toMatchObject({ texts: { body: "k" }, whole: 1 });
 });
+
+test("a long round offers a preview, which finds the last clash before the search does and goes when that has ended", () => {
+  const ana = new Reviewer("ana");
+  ana.splice(0, 0, `${"Votes are counted.\n".repeat(600)}Police said 12 died.`);
+  const ben = new Reviewer("ben").receive(ana).rewrite("said [12|14]");
+  ana.rewrite("said [12|13]").receive(ben);
+  const screen = { section: "body", from: ana.text.length - 30, to: ana.text.length } as const;
+
+  ana.review.step();
+  const { preview } = ana.review;
+  preview?.turnTo(
+    stepsOn({ stretches: (from, to) => ana.replica.stretches(from, to) }, screen, () => 0),
+  );
+  while (preview?.step());
+
+  const found = preview
+    ?.between(screen, "unchecked")
+    .map(({ from, to }) => ana.replica.text(from, to));
+  expect(ana.review.all("unchecked")).toEqual([]);
+  expect([found, ana.flagged().length]).toEqual([ana.flagged(), 1]);
+  expect(ana.review.preview).toBeUndefined();
+});
