@@ -1,8 +1,8 @@
 import { readEmbargo, zonedTime } from "../embargo";
 import type { Notice, Notices } from "../notices";
-import { askToSignOff, type SignOffContext } from "./sign-off-dialog";
-import type { ItemHistory } from "./sign-off-history";
-import { HEADLINE_ALONE } from "./text-choices";
+import { askToSignOff } from "./dialog-script";
+import type { SignOffContext } from "./sign-off-dialog";
+import { HEADLINE_ALONE, type ItemHistory } from "./sign-off-history";
 import { askToWithdraw } from "./withdrawal-dialog";
 
 /**

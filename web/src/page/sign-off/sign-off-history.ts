@@ -140,12 +140,15 @@ export function unsentCorrection({ head, signOffs, until }: ItemHistory): SignOf
 
 /** What people call an item. */
 export function titleOf({ lastWords }: ItemHistory): string {
-  return lastWords.fields.headline ?? lastWords.fields.slug ?? "Untitled";
+  const { headline, slug, take } = lastWords.fields;
+  return (take ? `Take ${take}: ` : "") + (headline ?? slug ?? "Untitled");
 }
+
+export const HEADLINE_ALONE = "The headline alone";
 
 /** How much of the story it is. */
 export function extentOf({ lastWords: { words, excerpt } }: ItemHistory): string {
   const length = words ? words.to - words.from : 0;
-  if (length === 0) return "The headline alone";
+  if (length === 0) return HEADLINE_ALONE;
   return `${excerpt ? "An excerpt" : "The whole story"}, ${count(length, "character")}`;
 }

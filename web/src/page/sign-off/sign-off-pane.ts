@@ -9,19 +9,21 @@ import { icon } from "../icons";
 import type { Notices } from "../notices";
 import type { Pane } from "../story/side-panel";
 import { STATE_LABELS, stateTags } from "../wire-state";
+import { askToSignOff, dialogScript } from "./dialog-script";
 import { watchEmbargo } from "./embargo-notice";
 import { fieldList } from "./field-list";
 import { styledExcerpt } from "./formatting-to-approve";
 import { invisibleBadges, withInvisibleBadges } from "./invisible-badges";
 import { findInvisible } from "./invisible-characters";
 import { sentStyles } from "./sent-styles";
-import { askToSignOff, type SignOffContext } from "./sign-off-dialog";
+import type { SignOffContext } from "./sign-off-dialog";
 import { extentOf, type ItemHistory, SignOffHistory, titleOf } from "./sign-off-history";
 import { type Kind, Refusal, type SignOff } from "./sign-offs";
 import { watchUnsentChanges } from "./unsent-changes";
 import { askToWithdraw } from "./withdrawal-dialog";
 
 const FIRST_CARDS = 30;
+const OPENING_LENGTH = 90;
 const KINDS: Record<Kind, string> = {
   release: "Release",
   update: "Update",
@@ -29,6 +31,10 @@ const KINDS: Record<Kind, string> = {
   hold: "Hold",
   kill: "Kill",
 };
+
+const isTake = ({ lastWords }: ItemHistory) => lastWords.fields.take !== undefined;
+const openingOf = (text: string) =>
+  text.slice(0, OPENING_LENGTH).toWellFormed() + (text.length > OPENING_LENGTH ? "…" : "");
 
 /** The story's items on the wire, the latest first, and for an editor the buttons that send more. */
 export class SignOffPane implements Pane {
@@ -50,16 +56,24 @@ export class SignOffPane implements Pane {
   readonly #actions = element("div", { class: "wire-actions" });
   readonly #remark = element("p", { class: "remark", role: "status" }, "Looking…");
   readonly #list = element("ul", { "aria-label": "Items on the wire" });
+  readonly #openings = new Map<string, Promise<string>>();
   #limit = FIRST_CARDS;
   #shown = "";
   #hasUnsentChanges = false;
 
-  constructor(laptop: Laptop, page: Omit<SignOffContext, "history" | "user">, notices: Notices) {
+  constructor(laptop: Laptop, page: Omit<SignOffContext, "history" | "user" | "notices">, notices: Notices) {
     const history = new SignOffHistory(page.story);
-    this.#context = { ...page, history, user: laptop.user };
+    this.#context = { ...page, history, user: laptop.user, notices };
     this.#maySign = laptop.isEditor && !page.views.body.state.readOnly;
     this.element = element("div", { class: "wire-pane" }, this.#actions, this.#remark, this.#list);
+    if (this.#maySign) dialogScript().catch(console.warn);
+    let marksTakes = false;
     history.onChange(() => {
+      // A page on plain HTTP cannot hash.
+      if (!marksTakes && isSecureContext && history.items?.some(isTake)) {
+        marksTakes = true;
+        import("./take-margins").then((it) => it.markTakes(this.#context), console.warn);
+      }
       this.#showState();
       this.#showItems();
     });
@@ -129,13 +143,23 @@ export class SignOffPane implements Pane {
     const context = this.#context;
     const item = items.find(({ state }) => state !== "killed");
     const anew = () => askToSignOff(context, "release");
-    if (!item)
-      return [button({ class: items.length > 0 ? "button" : "button primary" }, anew, "Sign off…")];
+    const take = (look: string) =>
+      button({ class: look }, () => askToSignOff(context, "take"), "New take…");
+    if (!item) {
+      const look = items.length > 0 ? "button" : "button primary";
+      return [button({ class: look }, anew, "Sign off…"), take("button")];
+    }
     const isHeld = item.state === "held";
     const next = () => askToSignOff(context, isHeld ? "release" : "update", item);
     return [
-      button({ class: "button primary" }, next, isHeld ? "Lift the hold…" : "Update…"),
+      isTake(item) && take("button primary"),
+      button(
+        { class: isTake(item) ? "button" : "button primary" },
+        next,
+        isHeld ? "Lift the hold…" : "Update…",
+      ),
       button({ class: "button" }, anew, "Separate item…"),
+      !isTake(item) && take("button"),
     ];
   }
 
@@ -153,6 +177,7 @@ export class SignOffPane implements Pane {
         element("span", {}, `version ${head.revision}`),
       ),
       element("p", { class: "item-title", dir: "auto" }, ...withInvisibleBadges(titleOf(item))),
+      isTake(item) && this.#firstWords(item),
       element("p", { class: "remark" }, extentOf(item)),
       until !== null && element("p", { class: "until" }, `Until ${zonedTime(new Date(until))}`),
       (until !== null || (keptIn && state === "released")) &&
@@ -171,6 +196,19 @@ export class SignOffPane implements Pane {
         ...signOffs.toReversed().map((it) => this.#version(it, item)),
       ),
     );
+  }
+
+  /** As they were sent. Only an editor may fetch those that are not out. */
+  #firstWords({ lastWords: { id, withdrawn }, state }: ItemHistory): HTMLElement {
+    const quote = element("p", { class: "first-words", dir: "auto" });
+    if (!this.#maySign && (state !== "released" || withdrawn)) return quote;
+    const words = this.#openings.get(id) ?? this.#context.history.signOffs.text(id).then(openingOf);
+    this.#openings.set(id, words);
+    words.then(
+      (opening) => fill(quote, ...withInvisibleBadges(opening)),
+      () => this.#openings.delete(id),
+    );
+    return quote;
   }
 
   #itemActions(item: ItemHistory): Child[] {

@@ -23,6 +23,8 @@ export interface Approval {
   reason: string;
   /** Has a first release refused if a colleague has sent the story meanwhile. */
   onlyItem?: boolean;
+  /** `after` has a new take refused unless that is still the number of the latest. */
+  take?: { headline: string; after?: number };
   /** Has a hold or a kill go out without its item's headline and slug. */
   withoutHeadline?: boolean;
 }

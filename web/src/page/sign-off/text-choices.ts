@@ -1,15 +1,17 @@
 import type { Story } from "../../laptop";
 import { findExcerpt, looksDeliberate, type Range } from "./excerpt";
+import { HEADLINE_ALONE } from "./sign-off-history";
 import type { SignOff } from "./sign-offs";
+import { afterTakes, type PlacedTake } from "./takes";
 import type { VersionedText } from "./versioned-text";
-
-export const HEADLINE_ALONE = "The headline alone";
 
 /** Words that the dialog offers to send. */
 export interface Choice extends Range {
   label: string;
   /** Whether it has more than the excerpt that it would replace, and so must be confirmed. */
   widens: boolean;
+  /** Whether it has a number, and may have a headline of its own. */
+  isTake: boolean;
 }
 
 export interface Choices {
@@ -23,6 +25,8 @@ interface Situation {
   selection: Range;
   earlier: SignOff | undefined;
   isUpdate: boolean;
+  /** Whether the editor asked to send a take. */
+  wantsTake: boolean;
 }
 
 /** What can be sent, and what is offered first. A later version starts from what the item was. */
@@ -30,6 +34,7 @@ export function textChoices(
   story: Story,
   versionedText: VersionedText,
   situation: Situation,
+  takes: readonly PlacedTake[],
 ): Choices {
   const { text, fields } = versionedText;
   const { selection, earlier, isUpdate } = situation;
@@ -40,10 +45,20 @@ export function textChoices(
     : earlier?.excerpt && findExcerpt(story, text, earlier.excerpt);
   const choice = (label: string, { from, to }: Range): Choice => {
     const isWithin = from === to || (part && from >= part.from && to <= part.to);
-    return { label, from, to, widens: wasPart && !isWithin };
+    const isPart = to > from && (situation.wantsTake || to - from < text.length);
+    const isTake = earlier ? Boolean(earlier.fields.take) : isPart;
+    return { label, from, to, widens: wasPart && !isWithin, isTake };
   };
   const isSome = ({ from, to }: Range) => to > from;
 
+  if (situation.wantsTake) {
+    const [rest, selected] = [afterTakes(takes, text), selection].map((it, index) =>
+      isSome(it) ? choice(index === 0 ? "All that is new" : "The selection", it) : undefined,
+    );
+    const choices = [rest, selected].filter((it) => it !== undefined);
+    const first = selected ? (looksDeliberate(text, selected) ? selected : undefined) : rest;
+    return { choices, first, hint: selected ? undefined : "To send other words, select them first." };
+  }
   const excerpt = part && isSome(part) ? choice("The excerpt as it now reads", part) : undefined;
   const whole = text === "" ? undefined : choice("The whole story", { from: 0, to: text.length });
   const selected =

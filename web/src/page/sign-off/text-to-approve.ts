@@ -17,6 +17,8 @@ import { findInvisible } from "./invisible-characters";
 import { areSameFields, sentFieldsOf } from "./sent-fields";
 import type { SignOffHistory } from "./sign-off-history";
 import type { SignOff, Words } from "./sign-offs";
+import { overlapWarning, takeHeadline } from "./take-fields";
+import { overlapping, type PlacedTake, placeTakes } from "./takes";
 import { type Choice, textChoices } from "./text-choices";
 import { codePoints, VersionedText } from "./versioned-text";
 import { confirmation, warning } from "./warning";
@@ -30,6 +32,7 @@ export interface TextToApproveOptions {
   /** The words that these will replace. */
   earlier: SignOff | undefined;
   isUpdate: boolean;
+  wantsTake: boolean;
   /** The label of the choice to start with, when the dialog is opened anew. */
   chosen: string | undefined;
   /** Whether the story has all that was saved before the editor asked. */
@@ -62,6 +65,10 @@ export class TextToApprove {
   readonly #warnings = element("div", { class: "warnings" });
   readonly #changes: ChangesSinceSent | undefined;
   readonly #stopListening: (() => void)[];
+  readonly #takes: PlacedTake[];
+  readonly #headline: HTMLInputElement;
+  readonly #headlineLabel: HTMLElement;
+  #fieldList: HTMLElement = element("dl");
   #earlierText: string | undefined;
   #choice: Choice | undefined;
   #cardWarning: CardWarning | undefined;
@@ -71,8 +78,10 @@ export class TextToApprove {
     this.#options = options;
     options.review.finish();
     this.#versionedText = new VersionedText(story);
-    const { choices, first, hint } = textChoices(story, this.#versionedText, options);
-    this.obstacle = obstacleTo(this.#versionedText, choices);
+    this.#takes = placeTakes(story, this.#versionedText.text, history.items ?? []);
+    [this.#headline, this.#headlineLabel] = takeHeadline(earlier, () => this.#showWords());
+    const { choices, first, hint } = textChoices(story, this.#versionedText, options, this.#takes);
+    this.obstacle = obstacleTo(this.#versionedText, choices, options.wantsTake);
     this.#changes = earlier && this.#compareWith(earlier);
 
     const stale = element(
@@ -108,6 +117,7 @@ export class TextToApprove {
         ...choices.map((choice) => this.#option(choice, choice === chosen)),
         hint !== undefined && element("span", { class: "remark" }, hint),
       ),
+      this.#headlineLabel,
       element(
         "div",
         { class: "approval" },
@@ -115,7 +125,7 @@ export class TextToApprove {
         element(
           "div",
           { class: "to-send" },
-          fieldList(this.#versionedText.fields, history.nowMillis),
+          this.#fieldList,
           this.#readOnlyView.element,
         ),
       ),
@@ -126,7 +136,13 @@ export class TextToApprove {
 
   /** The fields as they are shown. */
   get fields(): Record<string, string> {
-    return this.#versionedText.fields;
+    const own = this.ownHeadline;
+    return { ...this.#versionedText.fields, ...(own && { headline: own }) };
+  }
+
+  /** Undefined unless the words are a take, and empty if that has the story's headline. */
+  get ownHeadline(): string | undefined {
+    return this.#choice?.isTake ? this.#headline.value.trim().toWellFormed() : undefined;
   }
 
   /** The label of the words that are chosen. */
@@ -196,6 +212,7 @@ export class TextToApprove {
       fill(
         this.#warnings,
         this.#widening(choice),
+        this.#overlap(choice),
         this.#stillAFlash(choice),
         raisedFigures(this.#versionedText, choice),
         this.#invisibleCharacters(choice, rangeNow),
@@ -221,10 +238,14 @@ export class TextToApprove {
   }
 
   #showWords(): void {
+    this.#headlineLabel.hidden = this.#headline.disabled = !this.#choice?.isTake;
+    const fields = fieldList(this.fields, this.#options.history.nowMillis);
+    this.#fieldList.replaceWith(fields);
+    this.#fieldList = fields;
     const text = this.#choice ? this.#textOf(this.#choice) : "";
     const changed: Difference[] =
       this.#choice && this.#earlierText !== undefined
-        ? (this.#changes?.show(this.#earlierText, text, this.#versionedText.fields) ?? [])
+        ? (this.#changes?.show(this.#earlierText, text, this.fields) ?? [])
         : [];
     if (!this.#choice) this.#changes?.say("");
     else if (text === this.#earlierText && isSecureContext)
@@ -248,6 +269,13 @@ export class TextToApprove {
     const { htmlSha256 } = await this.words();
     if (choice === this.#choice && htmlSha256 !== this.#options.earlier?.words?.htmlSha256)
       this.#changes?.addFormatting();
+  }
+
+  #overlap(choice: Choice): HTMLElement | undefined {
+    const others = this.#takes.filter(({ item }) => item.uri !== this.#options.earlier?.uri);
+    return choice.isTake
+      ? overlapWarning(overlapping(others, this.#versionedText.text, choice))
+      : undefined;
   }
 
   #widening(choice: Choice): HTMLElement | undefined {
@@ -310,8 +338,9 @@ export class TextToApprove {
   }
 }
 
-function obstacleTo({ fields }: VersionedText, choices: Choice[]): string | undefined {
+function obstacleTo({ fields }: VersionedText, choices: Choice[], wantsTake: boolean): string | undefined {
   const { kind } = readEmbargo(fields.embargo ?? "");
   if (kind === "unreadable") return "The embargo is not a time. Change it or remove it first.";
+  if (choices.length === 0 && wantsTake) return "There is nothing new since the last take.";
   return choices.length === 0 ? "There is nothing to send: no text, and no headline." : undefined;
 }

@@ -15,10 +15,12 @@ import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.BodyLimits;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.orders.Rebuilds;
+import org.quillhouse.node.signoff.item.ExcerptAnchors;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.SignedText;
+import org.quillhouse.node.signoff.item.Takes;
 import org.quillhouse.node.signoff.item.WireRules;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.EmbargoTime;
@@ -40,7 +42,8 @@ record SignOffRequest(
     @Nullable String reason,
     @Nullable Integer revision,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean onlyItem,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean withoutHeadline) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean withoutHeadline,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TakeRequest take) {
   /// Far more than the longest headline and note. It keeps a volume of the feed within 2 MB.
   private static final int MAX_RECORD_BYTES = 64 << 10;
 
@@ -61,7 +64,7 @@ record SignOffRequest(
       @Nullable SignedText words,
       @Nullable String reason,
       @Nullable Integer revision) {
-    this(kind, signedAt, follows, words, reason, revision, null, null);
+    this(kind, signedAt, follows, words, reason, revision, null, null, null);
   }
 
   /// Makes the checks that depend on the body alone, and so fail for every attempt or for none.
@@ -82,9 +85,10 @@ record SignOffRequest(
       if (Boolean.TRUE.equals(withoutHeadline)) {
         throw HttpProblem.badRequest("Only a hold or a kill can go without its headline.");
       }
-    } else if (words != null) {
+    } else if (words != null || take != null) {
       throw HttpProblem.badRequest("A hold or a kill has no words.");
     }
+    takeOrPlain().checkForm();
     if (kind != SignOffKind.RELEASE) {
       required(follows, "the id of the one that it follows");
     }
@@ -99,8 +103,9 @@ record SignOffRequest(
 
   /// @param story the one under whose id the sign-offs are kept
   String key(String story, String by) {
-    return SignOffRecord.keyOf(
-        story, by, signedAt, kind, follows, shortenedWords(), reasonOrEmpty());
+    String key =
+        SignOffRecord.keyOf(story, by, signedAt, kind, follows, shortenedWords(), reasonOrEmpty());
+    return take == null ? key : SignOffRecord.hashOf(List.of(key, take));
   }
 
   /// The id of the sign-off that it follows, unless it is a first release. A hold or a kill may
@@ -148,6 +153,43 @@ record SignOffRequest(
     }
   }
 
+  /// Whether these words begin a take.
+  boolean beginsTake(VersionedText.Range proof) {
+    ExcerptAnchors excerpt = proof.excerpt();
+    return follows == null
+        && excerpt != null
+        && excerpt.first() != null
+        && (take != null || excerpt.leavesOutAny());
+  }
+
+  /// Adds to the fields of words what makes them a take, if they are one.
+  ///
+  /// @param leastNumber for a new take
+  void addTakeTo(VersionedText.Range proof, SignOffs signOffs, int leastNumber) {
+    Optional<Map<String, String>> earlier =
+        Optional.ofNullable(follows).flatMap(it -> Takes.fieldsInItemOf(signOffs, it));
+    if (earlier.isPresent()) {
+      takeOrPlain().goOn(proof.fields(), earlier.get());
+    } else if (beginsTake(proof)) {
+      takeOrPlain().begin(proof.fields(), leastNumber);
+    } else if (take != null) {
+      throw new HttpProblem(
+          422, "Only an item whose first release had some of the text can be a take.");
+    }
+  }
+
+  private TakeRequest takeOrPlain() {
+    return Objects.requireNonNullElse(take, TakeRequest.PLAIN);
+  }
+
+  /// A take keeps its place even if it is all of the story so far.
+  private static @Nullable ExcerptAnchors excerptIn(VersionedText.Range proof) {
+    ExcerptAnchors excerpt = proof.excerpt();
+    return excerpt != null && (excerpt.leavesOutAny() || proof.fields().containsKey(Takes.NUMBER))
+        ? excerpt
+        : null;
+  }
+
   /// The request as it is filed.
   ///
   /// @param draft the story that it was sent to
@@ -185,7 +227,7 @@ record SignOffRequest(
             words == null || proof == null ? null : words.shortened().withHtml(proof.html()),
             proof == null ? new TreeMap<>() : proof.fields(),
             reasonOrEmpty(),
-            proof == null ? null : proof.excerpt(),
+            proof == null ? null : excerptIn(proof),
             now,
             rebuild,
             follows == null ? onlyItem : null,

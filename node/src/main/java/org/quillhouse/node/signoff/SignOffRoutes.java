@@ -1,5 +1,6 @@
 package org.quillhouse.node.signoff;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -44,6 +45,9 @@ import org.quillhouse.text.edit.Edit;
 /// [ConcurrencyLimit], so that a kill never waits behind a long release, nor an urgent release
 /// behind many readers of drafts.
 public final class SignOffRoutes implements Feature {
+  /// Only its writer's clock says when a story was begun.
+  private static final Duration LAPTOPS_ARE_AHEAD_BY_AT_MOST = Duration.ofMinutes(5);
+
   private static final String SIGN_OFFS = "/api/stories/{story}/sign-offs";
 
   /// A list of more characters than this is made one at a time.
@@ -181,7 +185,7 @@ public final class SignOffRoutes implements Feature {
 
     var attempt =
         new Signing.Attempt(
-            signOffRequest, user, draft, words -> prove(request, words), request.checkTokenAgain());
+            signOffRequest, user, draft, sourceOf(request), request.checkTokenAgain());
     SignOffSummary signOff =
         new Signing(wire.store(), wire.feed().publisher(), limit, clock, wire.rebuild())
             .sign(known, attempt);
@@ -193,6 +197,27 @@ public final class SignOffRoutes implements Feature {
       return ApiResponse.json(new OutsidersView(signOffsOf(draft), user).summaryOf(signOff.id()));
     }
     return ApiResponse.json(signOff);
+  }
+
+  private Signing.Source sourceOf(ApiRequest request) {
+    return new Signing.Source() {
+      @Override
+      public VersionedText.Range prove(SignedText words)
+          throws InterruptedException, CoreBusyException {
+        return SignOffRoutes.this.prove(request, words);
+      }
+
+      @Override
+      public boolean mayHaveBegunBy(Instant time) throws InterruptedException, CoreBusyException {
+        long latestSeconds = time.plus(LAPTOPS_ARE_AHEAD_BY_AT_MOST).getEpochSecond();
+        return renderer
+            .savedHistory(
+                request.user(),
+                request.name("story"),
+                (story, _) -> story.causalIndex.firstSeconds() <= latestSeconds)
+            .orElse(true);
+      }
+    };
   }
 
   private VersionedText.Range prove(ApiRequest request, SignedText words)

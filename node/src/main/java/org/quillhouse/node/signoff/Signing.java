@@ -1,5 +1,6 @@
 package org.quillhouse.node.signoff;
 
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
@@ -7,6 +8,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.feed.Publisher;
 import org.quillhouse.node.signoff.feed.SignOffStore;
 import org.quillhouse.node.signoff.feed.SignedTextStore;
@@ -34,6 +36,11 @@ record Signing(
   interface Source {
     /// Throws a [HttpProblem] unless these very words are saved.
     VersionedText.Range prove(SignedText words) throws InterruptedException, CoreBusyException;
+
+    /// Whether anybody may have written in it by then.
+    default boolean mayHaveBegunBy(Instant time) throws InterruptedException, CoreBusyException {
+      return true;
+    }
   }
 
   /// @param draft the story that it was sent to, which may carry an archived one on
@@ -77,6 +84,20 @@ record Signing(
     return signOffs.summaryOf(signOffs.itemOf(followed, clock.instant()).latest());
   }
 
+  /// A loss may have taken any of an older story's takes, so its numbers jump as revisions do.
+  private int leastTake(SignOffs known, Attempt attempt)
+      throws InterruptedException, CoreBusyException {
+    WireRules rules = publisher.rulesFor(known, clock.instant());
+    boolean mayHaveLostTakes =
+        !rules.loss().equals(Rebuilds.Loss.NEVER)
+            && (!attempt.draft.equals(known.story())
+                || known.ids().stream()
+                    .limit(1)
+                    .anyMatch(it -> known.isItemOlderThan(it, rules.loss()))
+                || attempt.source.mayHaveBegunBy(rules.loss().at()));
+    return mayHaveLostTakes ? rules.revisionAboveLost() : 1;
+  }
+
   /// Makes the checks, and saves the words.
   private SignOffRecord prepare(SignOffs known, Attempt attempt)
       throws InterruptedException, CoreBusyException {
@@ -102,6 +123,7 @@ record Signing(
       throw objection.get();
     }
     VersionedText.Range proof = attempt.source.prove(words);
+    request.addTakeTo(proof, known, request.beginsTake(proof) ? leastTake(known, attempt) : 0);
     SignOffRecord signOff =
         request.toRecord(
             attempt.user,

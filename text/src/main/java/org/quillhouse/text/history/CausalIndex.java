@@ -115,6 +115,11 @@ public final class CausalIndex {
     return burst;
   }
 
+  /// The time of the first stamp that came here, by its author's clock, or 0.
+  public long firstSeconds() {
+    return firstSeconds;
+  }
+
   int sizeBytes() {
     return stamps.size();
   }

@@ -59,7 +59,8 @@ final class ErasureTest {
   void aKillCanGoWithoutTheHeadlineAndSlugThatAHoldRepeats() {
     SignOffSummary release = wire.sign(release("ban", "Smith named"));
     SignOffSummary hold = wire.sign(wire.next(HOLD, release));
-    var request = new SignOffRequest(KILL, NOON, hold.id(), null, "Court order", null, null, true);
+    var request =
+        new SignOffRequest(KILL, NOON, hold.id(), null, "Court order", null, null, true, null);
 
     assertThat(hold.fields()).containsKeys("headline", "slug");
     assertThat(wire.sign(new Ask("ban", "eve", request)).fields()).isEmpty();

@@ -32,6 +32,7 @@ import org.quillhouse.node.signoff.feed.FeedRepair;
 import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.feed.RestoredLedgers;
 import org.quillhouse.node.signoff.feed.SignOffStore;
+import org.quillhouse.node.signoff.item.ExcerptAnchors;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffSummary;
@@ -63,6 +64,7 @@ public final class FakeWire {
     final SignOffRequest request;
     public final SortedMap<String, String> fields = new TreeMap<>();
     SortedMap<String, String> presentFields = fields;
+    @Nullable ExcerptAnchors excerpt;
 
     Ask(String story, String user, SignOffRequest request) {
       this.story = story;
@@ -114,7 +116,9 @@ public final class FakeWire {
     }
 
     public SignOffSummary sign(Ask ask) {
-      var proof = new VersionedText.Range(ask.fields, "", null, null, ask.presentFields);
+      var proof =
+          new VersionedText.Range(
+              new TreeMap<>(ask.fields), "", null, ask.excerpt, ask.presentFields);
       var attempt = new Signing.Attempt(ask.request, ask.user, ask.story, _ -> proof, () -> {});
       var signing = new Signing(this, feed.publisher(), limit, () -> now, rebuild);
       return run(() -> signing.sign(feed.publisher().signOffsOf(ask.story), attempt));

@@ -72,7 +72,7 @@ class SigningTest {
         "verdict",
         editor,
         new SignOffRequest(
-            RELEASE, NOON.plusSeconds(second), null, FakeWire.WORDS, "", null, true, null));
+            RELEASE, NOON.plusSeconds(second), null, FakeWire.WORDS, "", null, true, null, null));
   }
 
   /// Its writes are the filing, the claim and the offer. After those it has won.

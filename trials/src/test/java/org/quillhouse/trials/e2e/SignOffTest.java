@@ -424,6 +424,22 @@ final class SignOffTest {
   }
 
   @Test
+  void bothFormatsHaveATakesNumberItsOwnHeadlineAndItsStory() {
+    Story story = desk.write("takes", "Words fly", FIELDS);
+    desk.sign(one, "takes", approval("release", story, 0, 5));
+    ObjectNode request = approval("release", story, 6, 9);
+    request.putObject("take").put("headline", "They fly").put("after", 1);
+
+    String take = desk.sign(other, "takes", request);
+
+    JsonNode ninjs = json(desk.fetch(one, "takes", take, "ninjs"));
+    assertThat(ninjs.get("altIds").findValuesAsString("value")).containsExactly(take, "takes", "2");
+    assertThat(ninjs.at("/headlines/0/value").asString()).isEqualTo("They fly");
+    assertThat(desk.fetch(one, "takes", take, "newsml").body())
+        .contains(":story\">takes<", ":take\">2<", "<headline>They fly<");
+  }
+
+  @Test
   void everyKindOfSignOffIsValidNinjsAndNewsMl() throws IOException, SAXException {
     Path file =
         Path.of(System.getProperty("quillhouse.root"), "test-data/iptc/ninjs-schema_3.1.json");
@@ -465,6 +481,14 @@ final class SignOffTest {
       newsMl.validate(new StreamSource(new StringReader(xml)));
     }
 
+    String take = desk.sign(one, "ninjs", approval("release", story, 0, 5));
+    assertThat(schema.validate(json(desk.fetch(other, "ninjs", take, "ninjs")))).isEmpty();
+    newsMl.validate(
+        new StreamSource(new StringReader(desk.fetch(other, "ninjs", take, "newsml").body())));
+    assertThat(
+            schema.validate(new ApiUser(cluster, one, cluster.adminToken()).json("/stories/ninjs")))
+        .as("an export")
+        .isEmpty();
     assertThat(items).allSatisfy(item -> assertThat(schema.validate(item)).isEmpty());
     assertThat(items.stream().map(item -> item.get("pubStatus").asString()))
         .containsExactly("usable", "withheld", "usable", "usable", "usable", "canceled");

@@ -15,6 +15,7 @@ public final class ErasedRecord {
           DeskFields.DESK,
           DeskFields.LANGUAGE,
           Embargoes.FIELD,
+          Takes.NUMBER,
           SignOffRecord.PROVIDER,
           SignOffRecord.BROADER_SUBJECTS);
 

@@ -19,10 +19,10 @@ public record ExcerptAnchors(
     @Nullable String first,
     @Nullable String last,
     @Nullable String after) {
-  /// Null if the range is the whole text.
+  /// Null if there is no text at all.
   public static @Nullable ExcerptAnchors of(TextSnapshot story, int from, int to) {
     List<Optional<Id>> ids = story.charactersAt(from - 1, from, to - 1, to);
-    if (ids.getFirst().isEmpty() && ids.getLast().isEmpty()) {
+    if (ids.stream().allMatch(Optional::isEmpty)) {
       return null;
     }
     List<Optional<String>> spelled = ids.stream().map(id -> id.map(ExcerptAnchors::spell)).toList();
@@ -31,6 +31,10 @@ public record ExcerptAnchors(
         from == to ? null : spelled.get(1).orElse(null),
         from == to ? null : spelled.get(2).orElse(null),
         spelled.get(3).orElse(null));
+  }
+
+  public boolean leavesOutAny() {
+    return before != null || after != null;
   }
 
   ExcerptAnchors hashed() {

@@ -113,6 +113,13 @@ public final class NewsMl {
         .ifPresent(it -> addText(meta, "urgency", it));
     field(signOff, "dateline").ifPresent(it -> addText(add(meta, "located"), "name", it));
     addText(meta, "altId", signOff.id());
+    signOff
+        .takeNumber()
+        .ifPresent(number -> {
+          addText(meta, "altId", signOff.story())
+              .setAttribute("typeuri", "urn:quillhouse-id:story");
+          addText(meta, "altId", number).setAttribute("typeuri", "urn:quillhouse-id:take");
+        });
     add(meta, "language").setAttribute("tag", signOff.language());
     for (String code : DeskFields.subjectsIn(signOff.fields())) {
       Element subject = addCode(meta, "subject", "medtop:" + code);

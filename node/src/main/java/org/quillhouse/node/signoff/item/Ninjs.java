@@ -38,6 +38,15 @@ public final class Ninjs {
         .put("pubStatus", statusOf(signOff.kind()))
         .put("language", signOff.language());
     item.putArray("altIds").addObject().put("role", "sign-off").put("value", signOff.id());
+    signOff
+        .takeNumber()
+        .ifPresent(number -> {
+          item.withArrayProperty("altIds")
+              .addObject()
+              .put("role", "story")
+              .put("value", signOff.story());
+          item.withArrayProperty("altIds").addObject().put("role", "take").put("value", number);
+        });
     signOff.embargo().ifPresent(time -> item.put("embargoedUntil", time.toString()));
 
     Map<String, String> fields = signOff.fields();

@@ -113,7 +113,7 @@ public record SignOffRecord(
     return hashOf(Arrays.asList(story, by, signedAt, kind, follows, words, reason));
   }
 
-  static String hashOf(Object value) {
+  public static String hashOf(Object value) {
     return SignedText.sha256Of(Json.MAPPER.writeValueAsString(value)).substring(0, ID_DIGITS);
   }
 
@@ -158,6 +158,29 @@ public record SignOffRecord(
         rebuild,
         null,
         wordsFrom,
+        withoutHeadline);
+  }
+
+  SignOffRecord withFields(SortedMap<String, String> others) {
+    return new SignOffRecord(
+        format,
+        id,
+        key,
+        story,
+        by,
+        signedAt,
+        kind,
+        follows,
+        origin,
+        revision,
+        words,
+        others,
+        reason,
+        excerpt,
+        takenAt,
+        rebuild,
+        onlyItem,
+        draft,
         withoutHeadline);
   }
 
@@ -265,6 +288,10 @@ public record SignOffRecord(
   String language() {
     String tag = fields.getOrDefault(DeskFields.LANGUAGE, "").strip();
     return DeskFields.isLanguageTag(tag) ? tag : "und";
+  }
+
+  Optional<String> takeNumber() {
+    return Optional.ofNullable(fields.get(Takes.NUMBER));
   }
 
   /// The reason, and then the note to editors.

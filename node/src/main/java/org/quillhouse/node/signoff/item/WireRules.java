@@ -24,6 +24,7 @@ import org.quillhouse.sync.DeskFields;
 ///
 /// - A request has one verdict. Words are taken only if they follow their item's latest sign-off.
 /// - A first release that asks to be its story's only item is refused beside a live one.
+/// - A new take gets the next number ([Takes]).
 /// - A hold or a kill goes after whatever is latest. On a killed item it changes nothing.
 /// - Words leave an embargo by an entry of their own. Whatever was taken under the embargo, and
 ///   comes before that entry, withdraws them.
@@ -42,7 +43,7 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
   private static final Instant REVISION_EPOCH = Instant.parse("2020-01-01T00:00:00Z");
 
   private static final List<String> LABELS =
-      List.of("slug", "headline", DeskFields.LANGUAGE, SignOffRecord.PROVIDER);
+      List.of("slug", "headline", DeskFields.LANGUAGE, SignOffRecord.PROVIDER, Takes.NUMBER);
 
   /// For a ledger in a backup, all of which is from before the loss.
   public static WireRules afterRestore(Instant now) {
@@ -75,8 +76,9 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
         objectionTo(filed.kind(), filed.follows(), item)
             .filter(_ -> filed.kind().hasWords())
             .or(() -> objectionToSecondItem(signOffs, filed))
+            .or(() -> Takes.objectionTo(signOffs, filed, loss))
             .<WireEntry>map(it -> Refused.of(filed.key(), filed.by(), it))
-            .orElseGet(() -> place(item, filed)));
+            .orElseGet(() -> place(item, Takes.numbered(signOffs, filed, loss))));
   }
 
   /// Whether the loss may have taken this request's verdict, which is then never guessed.

@@ -283,7 +283,12 @@ final class FeedCheck {
     boolean asAsked =
         List.of("kind", "follows", "words").stream()
             .allMatch(part -> !asked.has(part) || asked.path(part).equals(statement.path(part)));
-    if (!asAsked || (fields != null && !fields.equals(statement.path("fields")))) {
+    JsonNode sent = statement.path("fields").deepCopy();
+    if (statement.path("excerpt").isObject() && sent instanceof ObjectNode ofTake) {
+      // The ledger adds its number to the story's own fields.
+      ofTake.remove("take");
+    }
+    if (!asAsked || (fields != null && !fields.equals(sent))) {
       findings.broken(
           Guarantee.TRUE_SIGN_OFFS, statement + " is not " + request + " with " + fields);
     }

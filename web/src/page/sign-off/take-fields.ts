@@ -1,0 +1,32 @@
+import { element } from "../element";
+import { listed } from "../format";
+import { findInvisible } from "./invisible-characters";
+import type { SignOff } from "./sign-offs";
+import type { PlacedTake } from "./takes";
+import { confirmation, warning } from "./warning";
+
+/** The box for a take's own headline. With nothing in it, the story's goes out. */
+export function takeHeadline(
+  earlier: SignOff | undefined,
+  onInput: () => void,
+): [HTMLInputElement, HTMLElement] {
+  const input = element("input", { maxlength: "4000", dir: "auto", placeholder: "The story’s" });
+  input.value = earlier?.fields["own-headline"] ? (earlier.fields.headline ?? "") : "";
+  input.addEventListener("input", () => {
+    const isClean = findInvisible(input.value).length === 0;
+    input.setCustomValidity(isClean ? "" : "This has invisible characters. Type it again.");
+    onInput();
+  });
+  return [input, element("label", { class: "reason" }, "This take’s own title (optional)", input)];
+}
+
+/** Clients would have the same words in two items, and a correction of one would miss the other. */
+export function overlapWarning(takes: readonly PlacedTake[]): HTMLElement | undefined {
+  if (takes.length === 0) return undefined;
+  const numbers = takes.map(({ number }) => number).sort((a, b) => a - b);
+  return warning(
+    `Some of these words are in ${takes.length > 1 ? "takes" : "take"} ${listed(numbers.map(String))} already.`,
+    "To change a take, update or correct it.",
+    confirmation("Send them again"),
+  );
+}

@@ -1,0 +1,107 @@
+import { expect, test } from "vitest";
+import { expectNothingFromAxe } from "./support/accessibility";
+import { onTheWire } from "./support/feed-client";
+import { arrive } from "./support/fixtures";
+import type { Tab } from "./support/tab";
+
+const dialogOf = (tab: Tab) => tab.page.getByRole("dialog");
+
+async function send(tab: Tab): Promise<void> {
+  await dialogOf(tab).getByRole("button", { name: /^Send/ }).click();
+  await expect.poll(() => dialogOf(tab).locator(".dialog-actions").allTextContents()).toEqual([]);
+  await dialogOf(tab).waitFor({ state: "detached" });
+}
+
+async function hasMargins(tab: Tab, ...labels: string[]): Promise<void> {
+  const shown = () =>
+    tab.page
+      .locator("[data-take]")
+      .evaluateAll((lines) => lines.map((it) => it.getAttribute("data-take")));
+  await expect.poll(shown).toEqual(labels);
+}
+
+async function withOneTake(): Promise<Tab> {
+  const ana = await arrive("ana");
+  await ana.page.getByLabel("Headline").fill("The trial");
+  await ana.editor.focus();
+  await ana.type("The jury is out.");
+  await ana.button("Wire").click();
+  await ana.button("New take…").click();
+  await send(ana);
+  await hasMargins(ana, "Take 1, sent");
+  return ana;
+}
+
+async function addLine(tab: Tab, words: string): Promise<void> {
+  await tab.editor.focus();
+  await tab.press("Control+End");
+  await tab.press("Enter");
+  await tab.type(words);
+}
+
+test("a live story goes out in numbered takes, and every margin says which have changed since", async () => {
+  const [ana, rui] = await Promise.all([withOneTake(), arrive("rui", 2)]);
+  await addLine(ana, "It has found him guilty.");
+  await ana.button("New take…").click();
+  await ana.page.getByLabel("own title").fill("Guilty");
+  await expectNothingFromAxe(ana);
+  await send(ana);
+  await hasMargins(rui, "Take 1, sent", "Take 2, sent");
+  await ana.page.locator(".card", { hasText: "Take 2: Guilty" }).getByText("It has found").waitFor();
+
+  await rui.caretAfter("him ");
+  await rui.type("not ");
+  await hasMargins(ana, "Take 1, sent", "Take 2, changed since sent");
+  await rui.press("Backspace", 4);
+  await hasMargins(ana, "Take 1, sent", "Take 2, sent");
+  await rui.select("jury");
+  await rui.press("Control+b");
+  await hasMargins(ana, "Take 1, changed since sent", "Take 2, sent");
+
+  await ana.button("Update").last().click();
+  await send(ana);
+  await hasMargins(rui, "Take 1, sent", "Take 2, sent");
+  const sent = (await onTheWire()).map(({ kind, fields, text }) => [kind, fields.take, fields.headline, text]);
+  expect(sent.sort()).toEqual([
+    ["release", "1", "The trial", "The jury is out."],
+    ["release", "2", "Guilty", "It has found him guilty."],
+    ["update", "1", "The trial", "The jury is out."],
+  ]);
+});
+
+test("words that a live take has already go again only once that is confirmed", async () => {
+  const ana = await withOneTake();
+  await ana.button("New take…").click();
+  await ana.page.getByText("There is nothing new since the last take.").waitFor();
+  await ana.press("Escape");
+  await addLine(ana, "It is back.");
+  await ana.press("Control+a");
+
+  await ana.button("New take…").click();
+
+  await ana.page.getByText("Some of these words are in take 1 already.").waitFor();
+  await ana.button("Send the take").click();
+  expect(await dialogOf(ana).locator("input:invalid").count()).toBe(1);
+  await ana.page.getByLabel("Send them again").check();
+  await send(ana);
+  await hasMargins(ana, "Take 1, sent; Take 2, sent");
+});
+
+test("a take is not sent if a colleague has sent one since its dialog opened", async () => {
+  const [ana, ben] = await Promise.all([withOneTake(), arrive("ben", 1)]);
+  await addLine(ana, "It is back.");
+  await ana.says("Saved");
+  await ben.shows("The jury is out.\nIt is back.");
+  await ben.button("Wire").click();
+  await hasMargins(ben, "Take 1, sent");
+  for (const tab of [ana, ben]) {
+    await tab.button("New take…").click();
+    await dialogOf(tab).waitFor();
+  }
+  await send(ben);
+
+  await ana.button("Send the take").click();
+
+  await ana.page.getByText(/has just sent take 2.*Nothing was sent/).waitFor();
+  expect(await onTheWire()).toHaveLength(2);
+});
