@@ -76,6 +76,21 @@ test("a language that is no tag is not set, and its writer is told", async () =>
   await ana.button("Desk: none · en-GB").waitFor();
 });
 
+test("a German story is marked as one, and is found and opened by any ending of a word", async () => {
+  const ana = await arrive("ana");
+  await ana.paste("Die Landtagswahlen sind vorbei.");
+  await ana.button("Desk: none").click();
+  await ana.page.getByRole("dialog").getByLabel("Language").fill("de");
+  await ana.page.keyboard.press("Escape");
+  await expect.poll(() => ana.editor.evaluate((it) => it.matches(":lang(de)"))).toBe(true);
+  const ben = await atTheDesk("ben");
+
+  await ben.page.getByRole("searchbox").fill("Landtagswahl");
+
+  await rowOf(ben).locator("mark:lang(de)", { hasText: "Landtagswahlen" }).waitFor({ timeout: 40_000 });
+  expect(await rowOf(ben).getAttribute("href")).toContain("Landtagswahlen");
+});
+
 test("going back from a story returns to its place in the list", async () => {
   for (let i = 0; i < 25; i++) {
     const url = `${cluster.node(0).url}/api/stories/${story}-${i}/text`;

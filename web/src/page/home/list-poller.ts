@@ -11,6 +11,9 @@ export interface StoryCard {
   urgency: string;
   state: StoryState;
   excerpt: string;
+  /** The words that a search has found, with the endings that they have here. */
+  matched: string[];
+  language: string;
   changedAtMillis: number;
   present: string[];
   presentCount: number;

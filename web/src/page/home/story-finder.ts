@@ -330,6 +330,8 @@ export class StoryFinder {
 
 const UNKNOWN_HERE = {
   byline: "",
+  matched: [],
+  language: "",
   urgency: "",
   state: "draft" as StoryState,
   present: [],

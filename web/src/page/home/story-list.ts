@@ -1,8 +1,9 @@
+import { mayBeLanguage } from "../../laptop";
 import { avatar } from "../avatar";
 import { type Child, element, fill } from "../element";
 import { count, moment } from "../format";
 import { keepButton } from "../offline/keep-button";
-import { termsOf } from "../search-terms";
+import { termOf, termsOf } from "../search-terms";
 import { stateTag } from "../state-tag";
 import { storyAddress } from "../urls";
 import { stateTags } from "../wire-state";
@@ -65,7 +66,10 @@ export class StoryList {
     this.#frozenUntilMillis = 0;
   }
 
-  #draw(row: Row, searched: string): HTMLElement {
+  #draw(row: Row, typed: string): HTMLElement {
+    // This page knows only English endings.
+    const known = termsOf(typed);
+    const searched = [typed, ...row.matched.filter((it) => !known.has(termOf(it)))].join(" ");
     const old = this.#drawn.get(row.id);
     const link = old?.link ?? element("a");
     link.setAttribute("href", storyAddress(row.id, searched));
@@ -81,6 +85,7 @@ export class StoryList {
 function contents(row: Row, when: string, wanted: Set<string>): Child[] {
   const pressing = Object.hasOwn(PRESSING, row.urgency) && PRESSING[row.urgency];
   const headline = row.headline ? highlightTerms(row.headline, wanted) : ["Untitled"];
+  const prose = { dir: "auto", ...(mayBeLanguage(row.language) && row.language && { lang: row.language }) };
   return [
     element(
       "span",
@@ -100,7 +105,7 @@ function contents(row: Row, when: string, wanted: Set<string>): Child[] {
         element("span", { class: "remark by" }, ...highlightTerms(row.byline, wanted)),
     ),
     element("span", { class: "when" }, when),
-    element("strong", { dir: "auto", class: row.headline ? "" : "untitled" }, ...headline),
+    element("strong", { ...prose, class: row.headline ? "" : "untitled" }, ...headline),
     element(
       "span",
       { class: "signs" },
@@ -108,7 +113,7 @@ function contents(row: Row, when: string, wanted: Set<string>): Child[] {
         element("span", { class: "unsaved" }, `${count(row.unsaved, "edit")} not saved yet`),
       row.presentCount > 0 && present(row),
     ),
-    element("span", { class: "opening", dir: "auto" }, ...highlightTerms(row.excerpt, wanted)),
+    element("span", { ...prose, class: "opening" }, ...highlightTerms(row.excerpt, wanted)),
   ];
 }
 

@@ -1,3 +1,4 @@
+import { mayBeLanguage } from "../../laptop";
 import { Prec } from "@codemirror/state";
 import { accessButton } from "../access/access-dialog";
 import { closeIfDenied } from "../access/denied-story";
@@ -43,6 +44,21 @@ const warnings: Feature = ({ laptop, story, member, notices }) => {
     },
   };
 };
+
+/** For spelling and screen readers. The editors inherit it, so no key pays for it. */
+const language: Feature = ({ story }) => ({
+  onMounted(views) {
+    let marked = "";
+    const mark = () => {
+      const tag = story.field("language");
+      if (tag === marked) return;
+      marked = tag;
+      for (const { dom } of Object.values(views)) dom.lang = (mayBeLanguage(tag) && tag) || "en";
+    };
+    story.onFields(mark);
+    mark();
+  },
+});
 
 const deskAndAccess: Feature = ({ laptop, story, member, notices, places, onRefused }) => {
   closeIfDenied(story, places.sheet, notices, ["editor", "admin"].includes(laptop.role));
@@ -179,7 +195,7 @@ const placeInStory: Feature = ({ story, notices }) => ({
 });
 
 /** An earlier one's keys come first, and its transaction filters last. Suggesting's must be the last. */
-export const FEATURES: readonly Feature[] = [
+export const FEATURES: readonly Feature[] = [language, 
   warnings,
   deskAndAccess,
   commentsAndSuggestions,

@@ -36,7 +36,8 @@ final class ScatterGatherTest {
           List.of(),
           "",
           false,
-          Routing.NONE);
+          Routing.NONE,
+          List.of());
   private static final PartialResult BEHIND =
       new PartialResult(
           List.of(VERDICT), List.of(), List.of(), Map.of(), Map.of(), AccessSeen.NONE);

@@ -44,7 +44,7 @@ final class CaseAndAccentFilter extends TokenFilter {
     return true;
   }
 
-  private static String fold(String word) {
+  static String fold(String word) {
     var folded = new StringBuilder();
     ACCENTS
         .matcher(Normalizer.normalize(word, Normalizer.Form.NFD))

@@ -51,10 +51,13 @@ record IndexInput(
   /// letters themselves are counted with the text.
   private static final int BYTES_PER_WORD = 100;
 
-  /// The words of one document of the [StoryIndex]: with the usual heap, about 450,000.
-  static final int MAX_WORDS = Math.toIntExact(MAX_BUILD_BYTES / 2 / BYTES_PER_WORD);
+  /// The words and stems of one document of the [StoryIndex]: with the usual heap, about 450,000.
+  private static final int MAX_TERMS = Math.toIntExact(MAX_BUILD_BYTES / 2 / BYTES_PER_WORD);
 
-  /// A word takes at least two bytes on disk, and each of those counts as four to build.
+  static final int MAX_WORDS = MAX_TERMS / 2;
+
+  /// A word takes at least two bytes on disk, and each of those counts as four to build. One with a
+  /// stem takes twice that.
   private static final int MIN_BUILD_BYTES_PER_WORD = 8;
 
   /// About a million typed characters. A larger story is left to the indexer's own thread.
@@ -130,7 +133,7 @@ record IndexInput(
 
   /// The memory that a history of this size takes, with the index's list of its words.
   static long bytesToIndex(long buildBytes) {
-    return buildBytes + Math.min(MAX_WORDS, buildBytes / MIN_BUILD_BYTES_PER_WORD) * BYTES_PER_WORD;
+    return buildBytes + Math.min(MAX_TERMS, buildBytes / MIN_BUILD_BYTES_PER_WORD) * BYTES_PER_WORD;
   }
 
   /// An import has no writer until somebody edits it, and meanwhile keeps its source's date.
@@ -166,7 +169,8 @@ record IndexInput(
             field(DeskFields.LANGUAGE),
             DeskFields.subjectsIn(fields),
             readySinceMillis,
-            access.isRestricted()));
+            access.isRestricted()),
+        List.of());
   }
 
   String field(String name) {

@@ -16,7 +16,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.node.search.index.PendingChanges.Change;
@@ -178,6 +177,9 @@ public final class Lookup implements AutoCloseable {
           .filter(story -> mayMislead(story, sure.summaries()))
           .forEach(story -> covered.clear(shards.of(story.id())));
       summaries.addAll(latestIn(others, stored, sources).summaries());
+      for (int i = 0; query.hasWords() && i < summaries.size(); i++) {
+        summaries.set(i, summaries.get(i).withMatchesOf(query.words()));
+      }
       boolean complete = sure.complete();
       var counts = new ArrayList<StoryCount.Part>();
       var readers = new TreeMap<String, Integer>();
@@ -273,13 +275,14 @@ public final class Lookup implements AutoCloseable {
     if (!query.hasWords()) {
       return row;
     }
-    Query words = SearchTerms.queryFor(query.words());
+    String language = row.routing().language();
     String shown =
         String.join("\n", row.id(), row.slug(), row.headline(), row.byline(), row.excerpt());
-    IndexInput story = SearchTerms.lacksAll(shown, words) ? read(row.id()) : null;
+    IndexInput story = SearchTerms.lacksAll(shown, query.words(), language) ? read(row.id()) : null;
     return story == null || !mayUpdate(row, story)
         ? row
-        : row.withWordsOf(story.summary(0, SearchTerms.passage(story.text(), words)));
+        : row.withWordsOf(
+            story.summary(0, SearchTerms.passage(story.text(), query.words(), language)));
   }
 
   /// The changes that the answer needs, and that neither index has.

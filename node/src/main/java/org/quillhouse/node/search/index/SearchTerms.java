@@ -4,39 +4,52 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
-import org.apache.lucene.analysis.en.PorterStemFilter;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
-import org.apache.lucene.analysis.miscellaneous.PatternKeywordMarkerFilter;
-import org.apache.lucene.analysis.pattern.PatternReplaceFilter;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.util.ElisionFilter;
+import org.apache.lucene.index.FieldInfos;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.QueryVisitor;
-import org.apache.lucene.util.QueryBuilder;
 
-/// What counts as a word, in a story and in a search. Case and accents do not matter. Nor do
-/// English endings: a query is stemmed as the stories are, so a word of another language still
-/// finds itself. The page's `search-terms.ts` does the same. Any thread may call it.
+/// What counts as a word, in a story and in a search. Case and accents do not matter. Nor do the
+/// endings of the story's language, outside quotation marks. Each language has a field of its own,
+/// and a search is stemmed for each of those. Any thread may call it.
 final class SearchTerms {
-  static final String FIELD = "words";
+  /// A language follows it.
+  private static final String FIELD = "words.";
+
+  /// For the longest search, in every language.
+  private static final int MAX_CLAUSES = 16_384;
+
+  static {
+    IndexSearcher.setMaxClauseCount(MAX_CLAUSES);
+  }
 
   /// An index that was made by another version of these rules is built again.
-  static final String VERSION = "9";
+  static final String VERSION = "10";
 
   /// French and Italian join these to the next word with an apostrophe.
   private static final CharArraySet ELIDED =
@@ -46,16 +59,13 @@ final class SearchTerms {
                   .split(" ", -1)),
           true);
 
-  /// The stemmer would cut these to two letters, and so take "used" for "US" and "aged" for "AG".
-  private static final Pattern SHORT_WORD =
-      Pattern.compile("^([aeiou][cglnprstv])(?:e[sd]?|e?ings?|e(?:ful)?ness|eful)$");
-
   static final Analyzer ANALYZER = analyzer();
 
   private static final Pattern PART =
       Pattern.compile(
           "(-(?=[\\p{P}\\p{S}&&\\P{Pd}]*[\\p{L}#@\"“”]))?"
               + "([\"“”][^\"“”]*[\"“”]?|[^\\s\\p{Z}\"“”]+)");
+  private static final String QUOTATION_MARKS = "\"“”";
   private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
   private static final int EXCERPT_CHARS = 200;
   private static final int LEAD_IN_CHARS = 50;
@@ -63,21 +73,24 @@ final class SearchTerms {
   /// A range of a text's chars.
   record Stretch(int from, int to) {}
 
+  private record Word(String exact, String stem, int from, int to) {}
+
   private SearchTerms() {}
 
   private static Analyzer analyzer() {
-    return new Analyzer() {
+    return new Analyzer(Analyzer.PER_FIELD_REUSE_STRATEGY) {
       @Override
       protected TokenStreamComponents createComponents(String field) {
         var tokens = new StandardTokenizer();
-        var folded = new CaseAndAccentFilter(new WordSplitter(tokens));
+        var written = new StemFilter.Written(new WordSplitter(tokens));
+        var folded = new CaseAndAccentFilter(written);
         // A possessive goes first, or "UN's" would be an article and the word "s".
         var words = new ElisionFilter(new EnglishPossessiveFilter(folded), ELIDED);
         var plain = new ASCIIFoldingFilter(new LowerCaseFilter(new SeparatorFilter(words)));
-        var bare =
-            new PatternReplaceFilter(new EnglishPossessiveFilter(plain), SHORT_WORD, "$1e", false);
         return new TokenStreamComponents(
-            tokens, new PorterStemFilter(new PatternKeywordMarkerFilter(bare, SHORT_WORD)));
+            tokens,
+            new StemFilter(
+                new EnglishPossessiveFilter(plain), written, field.substring(FIELD.length())));
       }
 
       // A phrase must not run from the headline into the byline.
@@ -88,20 +101,49 @@ final class SearchTerms {
     };
   }
 
+  /// The field for the words of a story that has this language tag.
+  static String fieldFor(String tag) {
+    return FIELD + Stemmers.languageFor(tag);
+  }
+
   /// One clause for each word or phrase. Anything may be typed. What has no word in it matches no
   /// story. A minus sign before a word or a phrase, but not before a figure, rules it out.
-  static BooleanQuery queryFor(String typed) {
+  static BooleanQuery queryFor(String typed, IndexReader index) throws IOException {
+    var fields = new TreeSet<>(FieldInfos.getIndexedFields(index));
+    fields.removeIf(it -> !it.startsWith(FIELD));
+    fields.add(fieldFor(""));
     var all = new BooleanQuery.Builder();
     for (Matcher part = PART.matcher(typed); part.find(); ) {
-      // Unquoted words are phrases too: "U.S.-led" is several, and so is any word of Chinese.
-      Query query = new QueryBuilder(ANALYZER).createPhraseQuery(FIELD, part.group(2));
-      if (query != null && part.group(1) != null) {
+      boolean isExact = QUOTATION_MARKS.indexOf(part.group(2).charAt(0)) >= 0;
+      var inAny = new BooleanQuery.Builder();
+      for (String field : fields) {
+        List<Word> words = wordsIn(part.group(2), field);
+        if (!words.isEmpty()) {
+          inAny.add(phraseOf(words, field, isExact), Occur.SHOULD);
+        }
+      }
+      BooleanQuery query = inAny.build();
+      if (!query.clauses().isEmpty() && part.group(1) != null) {
         all.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER).add(query, Occur.MUST_NOT);
-      } else if (query != null) {
+      } else if (!query.clauses().isEmpty()) {
         all.add(query, Occur.FILTER);
       }
     }
     return all.build();
+  }
+
+  /// Unquoted words are phrases too: "U.S.-led" is several, and so is any word of Chinese.
+  private static Query phraseOf(List<Word> words, String field, boolean isExact) {
+    var phrase = new MultiPhraseQuery.Builder();
+    for (Word word : words) {
+      // A word that is its own stem is indexed with no mark.
+      Stream<String> terms =
+          isExact
+              ? Stream.of(word.exact())
+              : Stream.of(word.exact(), word.stem(), StemFilter.MARK + word.stem());
+      phrase.add(terms.distinct().map(it -> new Term(field, it)).toArray(Term[]::new));
+    }
+    return phrase.build();
   }
 
   /// Cuts `text` between words, into stretches that begin `words` words apart. They overlap by as
@@ -129,18 +171,20 @@ final class SearchTerms {
     return stretches;
   }
 
-  /// The passage of `text` that has the most of the words of `query`, or else its opening.
-  static String passage(String text, Query query) throws IOException {
-    CharArraySet wanted = wordsOf(query);
-    List<Hit> hits = hitsIn(text, wanted);
+  /// The passage of `text` that has the most of the words that were typed, or else its opening.
+  ///
+  /// @param tag the story's language
+  static String passage(String text, String typed, String tag) throws IOException {
+    List<Word> wanted = wantedIn(typed, tag);
+    List<Word> hits = hitsIn(text, wanted, tag);
     int best = 0;
     long most = 0;
     for (int i = 0; i < hits.size() && most < wanted.size(); i++) {
-      int at = hits.get(i).at();
+      int at = hits.get(i).from();
       long found =
           hits.subList(i, hits.size()).stream()
-              .takeWhile(hit -> hit.at() < at + LEAD_IN_CHARS)
-              .map(Hit::word)
+              .takeWhile(hit -> hit.from() < at + LEAD_IN_CHARS)
+              .map(Word::stem)
               .distinct()
               .count();
       if (found > most) {
@@ -152,16 +196,29 @@ final class SearchTerms {
     return excerpt(text, from == 0 && best > LEAD_IN_CHARS ? best : from);
   }
 
-  /// Whether `query` asks for some words, and `text` has none of them.
-  static boolean lacksAll(String text, Query query) throws IOException {
-    CharArraySet wanted = wordsOf(query);
-    return !wanted.isEmpty() && hitsIn(text, wanted).isEmpty();
+  /// Whether some words are asked for, and `text` has none of them.
+  static boolean lacksAll(String text, String typed, String tag) throws IOException {
+    List<Word> wanted = wantedIn(typed, tag);
+    return !wanted.isEmpty() && hitsIn(text, wanted, tag).isEmpty();
   }
 
-  private static CharArraySet wordsOf(Query query) {
-    var terms = new HashSet<Term>();
-    query.visit(QueryVisitor.termCollector(terms));
-    return new CharArraySet(terms.stream().map(Term::text).toList(), false);
+  /// The words of `text` that were asked for, as it has them. The page has no stemmers to find
+  /// them.
+  static List<String> matchesIn(String text, String typed, String tag) throws IOException {
+    return hitsIn(text, wantedIn(typed, tag), tag).stream()
+        .map(it -> text.substring(it.from(), it.to()))
+        .distinct()
+        .toList();
+  }
+
+  private static List<Word> wantedIn(String typed, String tag) throws IOException {
+    var wanted = new LinkedHashMap<String, Word>();
+    for (Matcher part = PART.matcher(typed); part.find(); ) {
+      if (part.group(1) == null) {
+        wordsIn(part.group(2), fieldFor(tag)).forEach(it -> wanted.put(it.exact(), it));
+      }
+    }
+    return List.copyOf(wanted.values());
   }
 
   /// A line's worth of `text`.
@@ -178,21 +235,40 @@ final class SearchTerms {
         : text.substring(0, maxChars - (Character.isLowSurrogate(text.charAt(maxChars)) ? 1 : 0));
   }
 
-  private record Hit(String word, int at) {}
+  private static List<Word> hitsIn(String text, List<Word> wanted, String tag) throws IOException {
+    Set<String> exact = wanted.stream().map(Word::exact).collect(Collectors.toSet());
+    Set<String> stems = wanted.stream().map(Word::stem).collect(Collectors.toSet());
+    return wordsIn(
+        text, fieldFor(tag), it -> exact.contains(it.exact()) || stems.contains(it.stem()));
+  }
 
-  private static List<Hit> hitsIn(String text, CharArraySet wanted) throws IOException {
-    var hits = new ArrayList<Hit>();
-    try (TokenStream tokens = ANALYZER.tokenStream(FIELD, text)) {
-      var word = tokens.addAttribute(CharTermAttribute.class);
+  private static List<Word> wordsIn(String text, String field) throws IOException {
+    return wordsIn(text, field, _ -> true);
+  }
+
+  private static List<Word> wordsIn(String text, String field, Predicate<Word> isKept)
+      throws IOException {
+    var words = new ArrayList<Word>();
+    try (TokenStream tokens = ANALYZER.tokenStream(field, text)) {
+      var term = tokens.addAttribute(CharTermAttribute.class);
+      var step = tokens.addAttribute(PositionIncrementAttribute.class);
       var offset = tokens.addAttribute(OffsetAttribute.class);
       tokens.reset();
-      while (tokens.incrementToken()) {
-        if (wanted.contains(word.buffer(), 0, word.length())) {
-          hits.add(new Hit(word.toString(), offset.startOffset()));
+      for (boolean hasMore = tokens.incrementToken(); hasMore; ) {
+        String exact = term.toString();
+        var word = new Word(exact, exact, offset.startOffset(), offset.endOffset());
+        hasMore = tokens.incrementToken();
+        if (hasMore && step.getPositionIncrement() == 0) {
+          String stem = term.toString().substring(StemFilter.MARK.length());
+          word = new Word(exact, stem, word.from(), word.to());
+          hasMore = tokens.incrementToken();
+        }
+        if (isKept.test(word)) {
+          words.add(word);
         }
       }
       tokens.end();
     }
-    return hits;
+    return words;
   }
 }

@@ -69,7 +69,6 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.disk.FileTrees;
 import org.quillhouse.sync.DeskFields;
@@ -314,13 +313,14 @@ public final class StoryIndex implements Closeable {
     if (!story.exists()) {
       document.add(new StringField(UNLISTED.field(), UNLISTED.text(), Field.Store.NO));
     }
+    String wordsField = SearchTerms.fieldFor(summary.routing().language());
     var tooLong = new ArrayList<String>();
     int room = maxWords;
     for (String text : searchedTextsOf(story)) {
       // No text has more words than chars.
       if (text.length() <= room) {
         room -= text.length();
-        document.add(new Field(SearchTerms.FIELD, text, UNRANKED_TEXT));
+        document.add(new Field(wordsField, text, UNRANKED_TEXT));
       } else {
         tooLong.add(text);
       }
@@ -332,7 +332,7 @@ public final class StoryIndex implements Closeable {
         Document part = documentOf(story.id());
         part.add(new StringField(PART.field(), PART.text(), Field.Store.NO));
         String words = text.substring(stretch.from(), stretch.to());
-        part.add(new Field(SearchTerms.FIELD, words, UNRANKED_TEXT));
+        part.add(new Field(wordsField, words, UNRANKED_TEXT));
         writer.addDocument(part);
       }
     }
@@ -403,7 +403,7 @@ public final class StoryIndex implements Closeable {
       if (count > 0) {
         Query query = byWriterAndState(question).add(new TermQuery(CUT), Occur.FILTER).build();
         for (ScoreDoc hit : searcher.search(query, count).scoreDocs) {
-          summaries.add(summaryOf(searcher.storedFields().document(hit.doc), null));
+          summaries.add(summaryOf(searcher.storedFields().document(hit.doc), ""));
         }
       }
       return summaries;
@@ -440,7 +440,6 @@ public final class StoryIndex implements Closeable {
       List<Integer> unwanted,
       Predicate<StorySummary> isListed)
       throws IOException {
-    Query words = question.hasWords() ? SearchTerms.queryFor(question.words()) : null;
     var sort =
         new Sort(
             LongField.newSortField(question.order().name(), false, SortedNumericSelector.Type.MIN),
@@ -463,7 +462,7 @@ public final class StoryIndex implements Closeable {
                     .scoreDocs;
             for (int i = 0; i < page.length && summaries.size() < limit; i++) {
               last = (FieldDoc) page[i];
-              readable(stored.document(last.doc), question, words)
+              readable(stored.document(last.doc), question, question.words())
                   .filter(question::isAhead)
                   .filter(isListed)
                   .ifPresent(summaries::add);
@@ -529,7 +528,7 @@ public final class StoryIndex implements Closeable {
                 StoredFields stored = segment.storedFields();
                 return hit -> {
                   if (!timeout.shouldExit()) {
-                    readable(stored.document(hit), question, null)
+                    readable(stored.document(hit), question, "")
                         .filter(isListed)
                         .ifPresent(it -> addTo(counts, it, question, snapshot.index().shards));
                   }
@@ -659,7 +658,9 @@ public final class StoryIndex implements Closeable {
     searcher.setQueryCache(null);
     searcher.setTimeout(new QueryTimeoutImpl(TIMEOUT.toMillis()));
     if (question.hasWords()) {
-      query.add(alsoInParts(SearchTerms.queryFor(question.words()), searcher), Occur.FILTER);
+      query.add(
+          alsoInParts(SearchTerms.queryFor(question.words(), searcher.getIndexReader()), searcher),
+          Occur.FILTER);
     }
     return search.run(searcher, query.build());
   }
@@ -677,7 +678,7 @@ public final class StoryIndex implements Closeable {
 
   /// Being named in one of a story's lists is not enough, if it has several.
   private static Optional<StorySummary> readable(
-      Document document, SearchQuery question, @Nullable Query words) throws IOException {
+      Document document, SearchQuery question, String words) throws IOException {
     Authenticator.Pass reader = question.reader();
     return reader != null && accessIn(document).levelOf(reader) == AccessLevel.NONE
         ? Optional.empty()
@@ -774,9 +775,9 @@ public final class StoryIndex implements Closeable {
     IOUtils.closeWhileHandlingException(searchers, writer, directory);
   }
 
-  private static StorySummary summaryOf(Document document, @Nullable Query words)
-      throws IOException {
+  private static StorySummary summaryOf(Document document, String words) throws IOException {
     String text = document.get(TEXT);
+    Routing routing = routingIn(document);
     String[] fields = document.getValues(SUMMARY);
     String state = Objects.requireNonNullElse(document.get(STATE), StoryState.DRAFT.name());
     return new StorySummary(
@@ -786,14 +787,17 @@ public final class StoryIndex implements Closeable {
         fields[3],
         fields[4],
         StoryState.valueOf(state),
-        words == null ? SearchTerms.excerpt(text, 0) : SearchTerms.passage(text, words),
+        words.isEmpty()
+            ? SearchTerms.excerpt(text, 0)
+            : SearchTerms.passage(text, words, routing.language()),
         document.getField(CHANGED).numericValue().longValue(),
         List.of(),
         0,
         List.of(),
         fields[5],
         false,
-        routingIn(document));
+        routing,
+        List.of());
   }
 
   private static Routing routingIn(Document document) {

@@ -1,6 +1,7 @@
 package org.quillhouse.node.search.index;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.quillhouse.node.signoff.item.WireItem;
@@ -14,6 +15,7 @@ import org.quillhouse.sync.StoryState;
 /// @param wire each state that one of its items on the wire is in
 /// @param fingerprint changes whenever anything does that a sign-off would send
 /// @param unsentChanges whether it went out whole, and now differs from that
+/// @param matched the words of this row that a search has found, in the forms that it has
 public record StorySummary(
     String id,
     String slug,
@@ -28,7 +30,8 @@ public record StorySummary(
     List<WireItem.State> wire,
     String fingerprint,
     boolean unsentChanges,
-    @JsonUnwrapped Routing routing) {
+    @JsonUnwrapped Routing routing,
+    List<String> matched) {
 
   private static final int MAX_PRESENT = 5;
 
@@ -47,7 +50,8 @@ public record StorySummary(
         wire,
         fingerprint,
         unsentChanges,
-        routing);
+        routing,
+        matched);
   }
 
   /// The same place and state in the list, with the words of a later reading.
@@ -66,7 +70,28 @@ public record StorySummary(
         wire,
         later.fingerprint,
         unsentChanges,
-        routing);
+        routing,
+        matched);
+  }
+
+  StorySummary withMatchesOf(String typed) throws IOException {
+    String shown = String.join("\n", excerpt, headline, slug, byline);
+    return new StorySummary(
+        id,
+        slug,
+        headline,
+        byline,
+        urgency,
+        state,
+        excerpt,
+        changedAtMillis,
+        present,
+        presentCount,
+        wire,
+        fingerprint,
+        unsentChanges,
+        routing,
+        SearchTerms.matchesIn(shown, typed, routing.language()));
   }
 
   StorySummary withUrgency(int value) {
@@ -84,7 +109,8 @@ public record StorySummary(
         wire,
         fingerprint,
         unsentChanges,
-        routing);
+        routing,
+        matched);
   }
 
   public StorySummary with(
@@ -104,6 +130,7 @@ public record StorySummary(
         states,
         fingerprint,
         sentFingerprint.filter(sent -> !sent.equals(fingerprint)).isPresent(),
-        routing);
+        routing,
+        matched);
   }
 }

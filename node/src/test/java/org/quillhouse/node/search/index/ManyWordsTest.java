@@ -88,7 +88,7 @@ final class ManyWordsTest {
     try (var directory = new NIOFSDirectory(folder);
         var reader = DirectoryReader.open(directory)) {
       var wordsOfDocuments = new int[reader.maxDoc()];
-      TermsEnum words = MultiTerms.getTerms(reader, SearchTerms.FIELD).iterator();
+      TermsEnum words = MultiTerms.getTerms(reader, SearchTerms.fieldFor("")).iterator();
       while (words.next() != null) {
         PostingsEnum documents = words.postings(null);
         while (documents.nextDoc() != PostingsEnum.NO_MORE_DOCS) {

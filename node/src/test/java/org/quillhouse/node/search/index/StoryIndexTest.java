@@ -1,6 +1,7 @@
 package org.quillhouse.node.search.index;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.IndexWriter;
@@ -185,6 +188,73 @@ final class StoryIndexTest {
     }
 
     assertThatThrownBy(() -> open().close()).hasMessageContaining("another release");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "de, Wahlen, Wahl",
+    "de-AT, Häuser, haus",
+    "sv, Regeringens, regering",
+    "nb, regjeringen, regjering",
+    "ru, выборах, выборы",
+    "ru, новый, нового",
+    "ar, الانتخابات, انتخاب",
+    "fr, l’élection, elections",
+    "es, elecciones, elección",
+    "pt-BR, eleições, eleição",
+    "it, elezioni, elezione",
+    "nl, verkiezingen, verkiezing",
+    "tr, seçimler, seçim",
+    "el, εκλογές, εκλογών",
+    "en, derails, derail",
+    "'', derails, derail"
+  })
+  void aWordIsFoundWithAnyEndingOfItsStorysLanguageUnlessItIsQuoted(
+      String language, String written, String sought) throws IOException {
+    try (var index = open()) {
+      put(index, "story", Map.of("language", language), written, Set.of(), Set.of());
+      put(index, "other", Map.of("language", language), sought, Set.of(), Set.of());
+
+      assertThat(find(index, sought)).containsExactlyInAnyOrder("story", "other");
+      assertThat(find(index, written)).containsExactlyInAnyOrder("story", "other");
+      assertThat(find(index, '"' + sought + '"')).containsExactly("other");
+      assertThat(find(index, "-" + sought)).isEmpty();
+      assertThat(SearchTerms.matchesIn("Ayr " + written, sought, language))
+          .containsExactly(written);
+    }
+  }
+
+  @Test
+  void anotherLanguagesEndingsDoNotCountAndAChangeOfLanguageDoes() throws IOException {
+    try (var index = open()) {
+      put(index, "story", Map.of("language", "en"), "Wahlen", Set.of(), Set.of());
+      put(index, "german", Map.of("language", "de"), "Tag", Set.of(), Set.of());
+      assertThat(find(index, "Wahl")).isEmpty();
+
+      put(index, "story", Map.of("language", "de"), "Wahlen", Set.of(), Set.of());
+
+      assertThat(find(index, "Wahl")).containsExactly("story");
+    }
+  }
+
+  @Test
+  void inEveryLanguageAnyTextIsFoundByItselfAndByTheLongestSearch() throws IOException {
+    List<String> pieces =
+        List.of(
+            "a", "en", "Wahl", "é", "İ", "ß", "l’", "'s", "й", "ы", "ال", "ات", "東", "1,200", ".",
+            "-", "\u200d", "\u0301", " ", " ", " ");
+    var random = new Random(1);
+    try (var index = StoryIndex.inMemory(Shards.DEFAULT)) {
+      for (String language : Locale.getISOLanguages()) {
+        String text =
+            random.ints(40, 0, pieces.size()).mapToObj(pieces::get).collect(joining("", "x", " b"));
+        put(index, "story-" + language, Map.of("language", language), text, Set.of(), Set.of());
+
+        assertThat(find(index, '"' + text + '"')).as(text).contains("story-" + language);
+        assertThat(find(index, text.replace("-", " "))).as(text).contains("story-" + language);
+      }
+      assertThat(find(index, "b ".repeat(100))).isNotEmpty();
+    }
   }
 
   @Test
