@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { expectNothingFromAxe } from "./support/accessibility";
 import { arrive, cluster, Machine, story, tokenOf } from "./support/fixtures";
 import type { Tab } from "./support/tab";
 import { openSignOff } from "./support/two-writers";
@@ -45,6 +46,7 @@ test("a story that is given a desk and an assignee is in their lists, which keep
   await ana.type("Two nil.");
   await rowOf(ben).waitFor();
   await ben.button("For me").click();
+  await ben.button("More filters").click();
   await ben.page.getByLabel("Desk", { exact: true }).fill("curling");
   await ben.page.getByText("No story passes these filters.").waitFor();
 
@@ -56,7 +58,11 @@ test("a story that is given a desk and an assignee is in their lists, which keep
   await ben.page.reload();
 
   await rowOf(ben).getByText("For ben").waitFor({ timeout: 40_000 });
+  await rowOf(ben).getByText("Assigned to you").waitFor();
   await ben.page.getByText("1 in all").waitFor();
+  await ben.button("More filters · 1").click();
+  await ben.page.getByLabel("Desk", { exact: true }).focus();
+  await ben.page.locator('#known-desks [value="curling"]').waitFor({ state: "attached" });
 });
 
 test("a language that is no tag is not set, and its writer is told", async () => {
@@ -87,12 +93,79 @@ test("a German story is marked as one, and is found and opened by any ending of 
 
   await ben.page.getByRole("searchbox").fill("Landtagswahl");
 
-  await rowOf(ben).locator("mark:lang(de)", { hasText: "Landtagswahlen" }).waitFor({ timeout: 40_000 });
+  await rowOf(ben)
+    .locator("mark:lang(de)", { hasText: "Landtagswahlen" })
+    .waitFor({ timeout: 40_000 });
   expect(await rowOf(ben).getAttribute("href")).toContain("Landtagswahlen");
 });
 
+test("twelve stories fit on a laptop's screen, and one key reaches the first", async () => {
+  const headers = { Authorization: `Bearer ${tokenOf("ana")}` };
+  for (let i = 0; i < 12; i++) {
+    const body = JSON.stringify({
+      headlines: [{ value: `Quokkas are counted again, in a headline as long as any ${i}` }],
+      by: "Ana Ruiz",
+      urgency: 1 + (i % 5),
+      ...(i === 11 && { embargoedUntil: "2099-01-01T06:00:00Z" }),
+      bodies: [{ value: "The count began at dawn, and went on all day. ".repeat(9) }],
+    });
+    const url = `${cluster.node(0).url}/api/stories/${story}-${i}`;
+    await expect
+      .poll(async () => (await fetch(url, { method: "PUT", headers, body })).ok)
+      .toBe(true);
+  }
+  const ben = await atTheDesk("ben");
+  await ben.page.setViewportSize({ width: 1280, height: 720 });
+  await ben.page.getByRole("searchbox").fill("quokkas");
+  await expect.poll(() => rowOf(ben).count(), { timeout: 40_000 }).toBe(12);
+
+  const bottom = await rowOf(ben)
+    .last()
+    .evaluate((it) => it.getBoundingClientRect().bottom);
+  expect(bottom).toBeLessThanOrEqual(720);
+  await rowOf(ben)
+    .getByText(/Embargo until .*2099/)
+    .waitFor();
+  await expectNothingFromAxe(ben);
+  await ben.page.reload();
+  await rowOf(ben).first().waitFor();
+  await ben.press("ArrowDown");
+  expect(
+    await rowOf(ben)
+      .first()
+      .evaluate((it) => it.matches(":focus")),
+  ).toBe(true);
+  await ben.press("ArrowDown");
+  expect(
+    await rowOf(ben)
+      .nth(1)
+      .evaluate((it) => it.matches(":focus")),
+  ).toBe(true);
+});
+
+test("the list is filtered by what has gone out", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), atTheDesk("ben")]);
+  await ana.type("The ferry is afloat.");
+  await rowOf(ben).waitFor();
+  await ben.button("More filters").click();
+  const filter = ben.page.getByLabel("On the wire");
+  await filter.selectOption("Released");
+  await rowOf(ben).waitFor({ state: "detached" });
+  await filter.selectOption("Not sent");
+  await rowOf(ben).waitFor();
+
+  await ana.button("Wire").click();
+  await ana.button("Sign off…").click();
+  await ana.button("Send to the wire").click();
+  await ana.page.locator(".card.released").waitFor();
+
+  await rowOf(ben).waitFor({ state: "detached", timeout: 40_000 });
+  await filter.selectOption("Released");
+  await rowOf(ben).waitFor();
+});
+
 test("going back from a story returns to its place in the list", async () => {
-  for (let i = 0; i < 25; i++) {
+  for (let i = 0; i < 40; i++) {
     const url = `${cluster.node(0).url}/api/stories/${story}-${i}/text`;
     const headers = { Authorization: `Bearer ${tokenOf("ana")}` };
     const put = async () => (await fetch(url, { method: "PUT", headers, body: "Wombats." })).status;
@@ -100,13 +173,13 @@ test("going back from a story returns to its place in the list", async () => {
   }
   const ben = await atTheDesk("ben");
   await ben.page.getByRole("searchbox").fill("wombats");
-  await ben.page.getByText("25 in all").waitFor({ timeout: 40_000 });
+  await ben.page.getByText("40 in all").waitFor({ timeout: 40_000 });
   const position = () => ben.page.locator(".home").evaluate((it) => it.scrollTop);
-  await rowOf(ben).nth(15).scrollIntoViewIfNeeded();
+  await rowOf(ben).nth(30).scrollIntoViewIfNeeded();
   const before = await position();
   expect(before).toBeGreaterThan(500);
 
-  await rowOf(ben).nth(15).click();
+  await rowOf(ben).nth(30).click();
   await ben.shows("Wombats.");
   await ben.page.goBack();
 

@@ -12,7 +12,7 @@ test("the sign-off says how many customers it reaches, and names a desk that non
   const ana = await arrive("ana");
   await ana.paste("Dead: 12");
   await ana.button(/^Desk:/).click();
-  await ana.page.getByRole("textbox", { name: "Desk" }).fill("politcs");
+  await ana.page.getByRole("combobox", { name: "Desk" }).fill("politcs");
   await ana.button("Done").click();
   await ana.page.route("**/api/reach?desk=politcs&*", (route) =>
     answer(route, { customers: 4, reached: 2, unbought: ["desk", "language"] }),

@@ -100,7 +100,7 @@ test("so does a desk that is typed over one which its box never showed", async (
   await route(ben, "Desk", "politics");
   await ana.page.getByText("Desk: politics").waitFor();
 
-  await ana.page.getByRole("textbox", { name: "Desk" }).fill("sport");
+  await ana.page.getByRole("combobox", { name: "Desk" }).fill("sport");
   await ana.button("Close").click();
 
   await expect.poll(() => ben.cardCount()).toBe(1);

@@ -40,28 +40,36 @@ async function addLine(tab: Tab, words: string): Promise<void> {
 }
 
 test("a live story goes out in numbered takes, and every margin says which have changed since", async () => {
-  const [ana, rui] = await Promise.all([withOneTake(), arrive("rui", 2)]);
+  const [ana, ben] = await Promise.all([withOneTake(), arrive("ben", 2)]);
   await addLine(ana, "It has found him guilty.");
   await ana.button("New take…").click();
   await ana.page.getByLabel("own title").fill("Guilty");
   await expectNothingFromAxe(ana);
   await send(ana);
-  await hasMargins(rui, "Take 1, sent", "Take 2, sent");
-  await ana.page.locator(".card", { hasText: "Take 2: Guilty" }).getByText("It has found").waitFor();
+  await hasMargins(ben, "Take 1, sent", "Take 2, sent");
+  await ana.page
+    .locator(".card", { hasText: "Take 2: Guilty" })
+    .getByText("It has found")
+    .waitFor();
 
-  await rui.caretAfter("him ");
-  await rui.type("not ");
+  await ben.caretAfter("him ");
+  await ben.type("not ");
   await hasMargins(ana, "Take 1, sent", "Take 2, changed since sent");
-  await rui.press("Backspace", 4);
+  await ben.press("Backspace", 4);
   await hasMargins(ana, "Take 1, sent", "Take 2, sent");
-  await rui.select("jury");
-  await rui.press("Control+b");
+  await ben.select("jury");
+  await ben.press("Control+b");
   await hasMargins(ana, "Take 1, changed since sent", "Take 2, sent");
 
   await ana.button("Update").last().click();
   await send(ana);
-  await hasMargins(rui, "Take 1, sent", "Take 2, sent");
-  const sent = (await onTheWire()).map(({ kind, fields, text }) => [kind, fields.take, fields.headline, text]);
+  await hasMargins(ben, "Take 1, sent", "Take 2, sent");
+  const sent = (await onTheWire()).map(({ kind, fields, text }) => [
+    kind,
+    fields.take,
+    fields.headline,
+    text,
+  ]);
   expect(sent.sort()).toEqual([
     ["release", "1", "The trial", "The jury is out."],
     ["release", "2", "Guilty", "It has found him guilty."],

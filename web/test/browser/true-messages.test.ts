@@ -93,6 +93,7 @@ knownBug("a laptop's own list leaves out another desk's story", /listed offline/
   await sees(ana, "These are the stories on this laptop.");
   await rowOf(ana).waitFor();
 
+  await ana.button("More filters").click();
   await ana.page.getByLabel("Desk", { exact: true }).fill("croquet");
   // The list is drawn in the same turn as its address is set.
   await ana.page.waitForURL(/desk=croquet/);
@@ -110,6 +111,7 @@ test("a story with unsaved edits is not listed under another desk", async () => 
   await rowOf(ana).getByText("1 edit not saved yet").waitFor();
 
   await ana.button("All").click();
+  await ana.button("More filters").click();
   await ana.page.getByLabel("Desk", { exact: true }).fill("croquet");
 
   await sees(ana, "No story passes these filters.");

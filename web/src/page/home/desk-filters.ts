@@ -1,4 +1,5 @@
-import { element } from "../element";
+import { button, element, say } from "../element";
+import { offerKnownNames } from "../known-names";
 import { fetchTopics, topicOptions } from "../topics";
 
 const LABELS = {
@@ -7,21 +8,26 @@ const LABELS = {
   writer: "Writer",
   language: "Language",
   subject: "Subject",
+  wire: "On the wire",
   since: "Since (UTC)",
   before: "Before (UTC)",
   order: "Order",
 };
+const WIRE = {
+  "": "Sent or not",
+  none: "Not sent",
+  released: "Released",
+  embargoed: "Embargoed",
+  held: "Held",
+  killed: "Killed",
+};
 type Name = keyof typeof LABELS;
 
-/** The list's filters by desk, person, language, subject and date, and its order. */
+/** The list's filters by desk, person, language, subject, state on the wire and date, and its order. */
 export class DeskFilters {
-  readonly #boxes = element("div", { class: "desk-filters" });
-  readonly element = element(
-    "details",
-    { class: "more-filters" },
-    element("summary", {}, "More filters"),
-    this.#boxes,
-  );
+  readonly element = element("div", { class: "desk-filters" });
+  /** Unfolds them, and says how many are set. */
+  readonly opener = button({ class: "tool" }, () => this.#fold(!this.element.hidden));
   readonly #controls = new Map<Name, HTMLInputElement | HTMLSelectElement>();
 
   /** @param asked has them under the same names as the API does */
@@ -30,15 +36,24 @@ export class DeskFilters {
       const value = asked.get(name) ?? "";
       const control = controlFor(name, value);
       control.value = value;
-      control.addEventListener("input", onChange);
+      control.addEventListener("input", () => {
+        this.#fold(false);
+        onChange();
+      });
       this.#controls.set(name, control);
-      this.#boxes.append(
+      this.element.append(
         element("label", {}, element("span", { class: "eyebrow" }, LABELS[name]), control),
       );
     }
-    // On a phone they would fill the first screen.
-    this.element.open =
-      matchMedia("(width > 40rem)").matches || Object.keys(this.values).length > 0;
+    this.#fold(true);
+  }
+
+  #fold(isFolded: boolean): void {
+    const set = Object.keys(this.values).length;
+    this.element.hidden = isFolded;
+    this.opener.ariaExpanded = String(!isFolded);
+    this.opener.classList.toggle("in-use", set > 0);
+    say(this.opener, set > 0 ? `More filters · ${set}` : "More filters");
   }
 
   /** The labels of those that leave stories out. */
@@ -61,7 +76,13 @@ function controlFor(name: Name, value: string): HTMLInputElement | HTMLSelectEle
     return element("select", {}, option("", "Latest first"), option("waiting", "Longest waiting"));
   if (name === "since" || name === "before")
     return element("input", { type: "date", max: "9999-12-31" });
-  if (name !== "subject") return element("input", { type: "text", autocapitalize: "none" });
+  if (name === "wire")
+    return element("select", {}, ...Object.entries(WIRE).map((each) => option(...each)));
+  if (name !== "subject") {
+    const input = element("input", { type: "text", autocapitalize: "none" });
+    offerKnownNames(input, name);
+    return input;
+  }
   const select = element(
     "select",
     {},

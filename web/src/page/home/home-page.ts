@@ -50,8 +50,21 @@ export function showHome(laptop: Laptop, onNewStory: (idPrefix: string) => void)
   }, FIRST_CONNECT_MILLIS);
   reportLaptopTrouble(laptop, notices, {});
 
+  const bar = topBar(
+    connection,
+    element("div", { class: "tools" }, themeButton(), ...account(laptop)),
+  );
+  bar.prepend(
+    button({ class: "button skip" }, () => finder.focusFirstStory(), "Skip to the stories"),
+  );
+  const onKey = (event: KeyboardEvent) => {
+    if (event.key !== "ArrowDown" || event.target !== document.body) return;
+    event.preventDefault();
+    finder.focusFirstStory();
+  };
+  addEventListener("keydown", onKey, { signal: left.signal });
   document.body.replaceChildren(
-    topBar(connection, element("div", { class: "tools" }, themeButton(), ...account(laptop))),
+    bar,
     element(
       "main",
       { class: "home" },

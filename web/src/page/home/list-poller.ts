@@ -21,6 +21,9 @@ export interface StoryCard {
   desk: string;
   assignee: string;
   restricted: boolean;
+  embargo: string;
+  /** Why it is under "For me". */
+  why: string;
   unsentChanges: boolean;
 }
 

@@ -114,7 +114,7 @@ export class StoryFinder {
         { class: "finder-bar filters" },
         this.#stateButtons(),
         this.#ready.news,
-        this.#urgency,
+        element("span", { class: "last" }, this.#urgency, this.#filters.opener),
       ),
       this.#filters.element,
       this.#caveat,
@@ -138,6 +138,10 @@ export class StoryFinder {
       limit % PAGE === 0 && limit > 0 && limit <= MAX_ROWS ? limit : PAGE,
       asked.get("cursor") ?? "",
     );
+  }
+
+  focusFirstStory(): void {
+    this.#list.focusFirst();
   }
 
   /** Stops all that it does in the background. */
@@ -183,6 +187,11 @@ export class StoryFinder {
 
   #searchForm(): HTMLElement {
     this.#search.addEventListener("input", () => this.#askAfter(TYPING_MILLIS));
+    this.#search.addEventListener("keydown", (event) => {
+      if (event.key !== "ArrowDown" || event.isComposing) return;
+      event.preventDefault();
+      this.focusFirstStory();
+    });
     const form = element("form", { role: "search" }, icon("find"), this.#search);
     form.addEventListener("submit", (event) => {
       event.preventDefault();
@@ -330,6 +339,8 @@ export class StoryFinder {
 
 const UNKNOWN_HERE = {
   byline: "",
+  embargo: "",
+  why: "",
   matched: [],
   language: "",
   urgency: "",

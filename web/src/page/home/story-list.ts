@@ -1,6 +1,7 @@
 import { mayBeLanguage } from "../../laptop";
 import { avatar } from "../avatar";
 import { type Child, element, fill } from "../element";
+import { readEmbargo, zonedTime } from "../embargo";
 import { count, moment } from "../format";
 import { keepButton } from "../offline/keep-button";
 import { termOf, termsOf } from "../search-terms";
@@ -16,6 +17,12 @@ export interface Row extends StoryCard {
 }
 
 const PRESSING: Record<string, string> = { "1": "Flash", "2": "Bulletin", "3": "Urgent" };
+const REASONS: Record<string, string> = {
+  returned: "Sent back to you",
+  answered: "A reply to you",
+  assigned: "Assigned to you",
+  mentioned: "Mentions you",
+};
 const FREEZE_MILLIS = 1_500;
 
 /**
@@ -34,6 +41,18 @@ export class StoryList {
         this.#frozenUntilMillis = performance.now() + FREEZE_MILLIS;
       });
     }
+    this.element.addEventListener("keydown", (event) => {
+      const row = (event.target as Element).closest("li");
+      const next = { ArrowDown: row?.nextElementSibling, ArrowUp: row?.previousElementSibling };
+      const link = next[event.key as keyof typeof next]?.querySelector("a");
+      if (link) event.preventDefault();
+      link?.focus();
+    });
+  }
+
+  focusFirst(): void {
+    this.#frozenUntilMillis = performance.now() + FREEZE_MILLIS;
+    this.element.querySelector("a")?.focus();
   }
 
   show(rows: Row[], searched: string): void {
@@ -75,7 +94,10 @@ export class StoryList {
     link.setAttribute("href", storyAddress(row.id, searched));
     const item = old?.item ?? element("li", {}, link, keepButton(row.id));
     const when = ago(row.changedAtMillis);
-    const shows = JSON.stringify([{ ...row, changedAtMillis: when }, searched]);
+    const shows = JSON.stringify([
+      { ...row, changedAtMillis: when, embargo: embargoOf(row) },
+      searched,
+    ]);
     if (old?.shows !== shows) fill(link, ...contents(row, when, termsOf(searched)));
     this.#drawn.set(row.id, { item, link, shows });
     return item;
@@ -84,14 +106,20 @@ export class StoryList {
 
 function contents(row: Row, when: string, wanted: Set<string>): Child[] {
   const pressing = Object.hasOwn(PRESSING, row.urgency) && PRESSING[row.urgency];
+  const embargo = embargoOf(row);
   const headline = row.headline ? highlightTerms(row.headline, wanted) : ["Untitled"];
-  const prose = { dir: "auto", ...(mayBeLanguage(row.language) && row.language && { lang: row.language }) };
+  const prose = {
+    dir: "auto",
+    ...(mayBeLanguage(row.language) && row.language && { lang: row.language }),
+  };
   return [
     element(
       "span",
       { class: "tags" },
+      row.why !== "" && element("span", { class: "why" }, REASONS[row.why]),
       stateTag(row.state),
       ...stateTags(row.wire, row.unsentChanges),
+      embargo && element("span", { class: "until" }, embargo),
       pressing && element("span", { class: "eyebrow pressing" }, pressing),
       element(
         "span",
@@ -115,6 +143,12 @@ function contents(row: Row, when: string, wanted: Set<string>): Child[] {
     ),
     element("span", { ...prose, class: "opening" }, ...highlightTerms(row.excerpt, wanted)),
   ];
+}
+
+function embargoOf({ embargo }: Row): string | undefined {
+  const read = readEmbargo(embargo);
+  if (read.kind !== "time" || read.date.getTime() <= Date.now()) return undefined;
+  return `Embargo until ${zonedTime(read.date)}`;
 }
 
 function present({ present, presentCount }: StoryCard): HTMLElement {

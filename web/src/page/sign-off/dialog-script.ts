@@ -9,6 +9,7 @@ export const dialogScript = () => import("./sign-off-dialog");
 export function askToSignOff(...request: Parameters<typeof ask>): void {
   dialogScript().then(
     (script) => script.askToSignOff(...request),
-    () => request[0].notices.tell("sign-off", "The sign-off did not load.", "Load this page again."),
+    () =>
+      request[0].notices.tell("sign-off", "The sign-off did not load.", "Load this page again."),
   );
 }

@@ -61,7 +61,11 @@ export class SignOffPane implements Pane {
   #shown = "";
   #hasUnsentChanges = false;
 
-  constructor(laptop: Laptop, page: Omit<SignOffContext, "history" | "user" | "notices">, notices: Notices) {
+  constructor(
+    laptop: Laptop,
+    page: Omit<SignOffContext, "history" | "user" | "notices">,
+    notices: Notices,
+  ) {
     const history = new SignOffHistory(page.story);
     this.#context = { ...page, history, user: laptop.user, notices };
     this.#maySign = laptop.isEditor && !page.views.body.state.readOnly;

@@ -12,6 +12,8 @@ export function takeHeadline(
 ): [HTMLInputElement, HTMLElement] {
   const input = element("input", { maxlength: "4000", dir: "auto", placeholder: "The story’s" });
   input.value = earlier?.fields["own-headline"] ? (earlier.fields.headline ?? "") : "";
+  // It is above the words, which the editor may have yet to read.
+  input.addEventListener("keydown", (event) => event.key === "Enter" && event.preventDefault());
   input.addEventListener("input", () => {
     const isClean = findInvisible(input.value).length === 0;
     input.setCustomValidity(isClean ? "" : "This has invisible characters. Type it again.");

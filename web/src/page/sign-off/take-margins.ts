@@ -27,7 +27,9 @@ export function markTakes({ story, views: { body }, history }: SignOffContext): 
   let timer: ReturnType<typeof setTimeout> | undefined;
   let dueMillis = Infinity;
   let round = 0;
-  let read: { text: VersionedText; takes: PlacedTake[]; isSame: Map<PlacedTake, boolean> } | undefined;
+  let read:
+    | { text: VersionedText; takes: PlacedTake[]; isSame: Map<PlacedTake, boolean> }
+    | undefined;
 
   const draw = async () => {
     dueMillis = Infinity;
@@ -61,7 +63,7 @@ export function markTakes({ story, views: { body }, history }: SignOffContext): 
     const labels = [...Map.groupBy(lines, ({ start }) => start)].map(([start, here]) => {
       const words = here
         .filter(({ isFirst }) => isFirst)
-        .toSorted((a, b) => a.take.from - b.take.from)
+        .toSorted((a, b) => a.take.number - b.take.number)
         .map(({ take }) => labelOf(take.number, take.item, isSame.get(take)));
       const isChanged = here.some(({ take }) => !isSame.get(take));
       return Decoration.line({

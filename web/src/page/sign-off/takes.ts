@@ -14,7 +14,11 @@ export function lastTakeOf(items: readonly ItemHistory[]): number {
 }
 
 /** Leaves out those that cannot be found, as after an archiving. */
-export function placeTakes(story: Story, text: string, items: readonly ItemHistory[]): PlacedTake[] {
+export function placeTakes(
+  story: Story,
+  text: string,
+  items: readonly ItemHistory[],
+): PlacedTake[] {
   return items.flatMap((item) => {
     const { fields, excerpt } = item.lastWords;
     const range = fields.take && excerpt?.first && findExcerpt(story, text, excerpt);
@@ -23,7 +27,11 @@ export function placeTakes(story: Story, text: string, items: readonly ItemHisto
 }
 
 /** Those that share more than white space with `range`. */
-export function overlapping(takes: readonly PlacedTake[], text: string, range: Range): PlacedTake[] {
+export function overlapping(
+  takes: readonly PlacedTake[],
+  text: string,
+  range: Range,
+): PlacedTake[] {
   return takes.filter(({ from, to }) =>
     /\S/.test(text.slice(Math.max(from, range.from), Math.min(to, range.to))),
   );

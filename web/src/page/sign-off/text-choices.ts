@@ -57,7 +57,11 @@ export function textChoices(
     );
     const choices = [rest, selected].filter((it) => it !== undefined);
     const first = selected ? (looksDeliberate(text, selected) ? selected : undefined) : rest;
-    return { choices, first, hint: selected ? undefined : "To send other words, select them first." };
+    return {
+      choices,
+      first,
+      hint: selected ? undefined : "To send other words, select them first.",
+    };
   }
   const excerpt = part && isSome(part) ? choice("The excerpt as it now reads", part) : undefined;
   const whole = text === "" ? undefined : choice("The whole story", { from: 0, to: text.length });

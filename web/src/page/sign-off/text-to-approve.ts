@@ -122,12 +122,7 @@ export class TextToApprove {
         "div",
         { class: "approval" },
         element("div", { class: "to-check" }, this.#warnings, this.#changes?.element),
-        element(
-          "div",
-          { class: "to-send" },
-          this.#fieldList,
-          this.#readOnlyView.element,
-        ),
+        element("div", { class: "to-send" }, this.#fieldList, this.#readOnlyView.element),
       ),
       stale,
     ];
@@ -338,7 +333,11 @@ export class TextToApprove {
   }
 }
 
-function obstacleTo({ fields }: VersionedText, choices: Choice[], wantsTake: boolean): string | undefined {
+function obstacleTo(
+  { fields }: VersionedText,
+  choices: Choice[],
+  wantsTake: boolean,
+): string | undefined {
   const { kind } = readEmbargo(fields.embargo ?? "");
   if (kind === "unreadable") return "The embargo is not a time. Change it or remove it first.";
   if (choices.length === 0 && wantsTake) return "There is nothing new since the last take.";

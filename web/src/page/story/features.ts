@@ -1,5 +1,5 @@
-import { mayBeLanguage } from "../../laptop";
 import { Prec } from "@codemirror/state";
+import { mayBeLanguage } from "../../laptop";
 import { accessButton } from "../access/access-dialog";
 import { closeIfDenied } from "../access/denied-story";
 import { warnOfLimitedReach } from "../access/limited-reach";
@@ -195,7 +195,8 @@ const placeInStory: Feature = ({ story, notices }) => ({
 });
 
 /** An earlier one's keys come first, and its transaction filters last. Suggesting's must be the last. */
-export const FEATURES: readonly Feature[] = [language, 
+export const FEATURES: readonly Feature[] = [
+  language,
   warnings,
   deskAndAccess,
   commentsAndSuggestions,

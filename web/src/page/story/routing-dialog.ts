@@ -4,6 +4,7 @@ import { openDialog } from "../dialog";
 import { button, element, fill, say } from "../element";
 import { FIELD_LABELS, ROUTING_FIELDS, subjectsOf } from "../fields";
 import { quoted } from "../format";
+import { offerKnownNames } from "../known-names";
 import { claimUnseen } from "../review/review-annotations";
 import { rangeOf } from "../review/steps";
 import { fetchTopics, type Topic, topicOptions } from "../topics";
@@ -26,6 +27,7 @@ export function routingButton(story: Story, readOnly: boolean): HTMLElement {
 function showRouting(story: Story, readOnly: boolean): void {
   const lines = ROUTING_FIELDS.map((name) => {
     const input = element("input", { dir: "auto", placeholder: EXAMPLES[name] });
+    offerKnownNames(input, name);
     let shown = story.field(name);
     input.value = shown;
     const problem = element("span", { class: "warning", role: "alert", hidden: "" });

@@ -3,6 +3,7 @@ package org.quillhouse.node.search;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.search.index.Labels;
 import org.quillhouse.node.search.index.ListOrder;
 import org.quillhouse.node.search.index.SearchQuery;
+import org.quillhouse.node.search.index.WireFilter;
 import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.StoryState;
 
@@ -57,7 +59,9 @@ record ListRequest(SearchQuery query, ListSources sources) {
               cursor.map(ListCursor::after).orElse(null),
               isOn(request, "count"),
               null);
-      return new ListRequest(query, cursor.map(ListCursor::sources).orElse(ListSources.ANY));
+      return new ListRequest(
+          query.onlyIf(wireNamed(value(request, "wire"))),
+          cursor.map(ListCursor::sources).orElse(ListSources.ANY));
     } catch (NumberFormatException _) {
       throw HttpProblem.badRequest("The limit or the urgency is not a number.");
     } catch (DateTimeParseException | ArithmeticException _) {
@@ -97,6 +101,13 @@ record ListRequest(SearchQuery query, ListSources sources) {
       case "spiked" -> StoryState.SPIKED;
       default -> throw new IllegalArgumentException("The state is draft, ready or spiked.");
     };
+  }
+
+  private static WireFilter wireNamed(String name) {
+    if (!name.matches("|none|embargoed|released|held|killed")) {
+      throw new IllegalArgumentException("wire is none, embargoed, released, held or killed.");
+    }
+    return name.isEmpty() ? WireFilter.ANY : WireFilter.valueOf(name.toUpperCase(Locale.ROOT));
   }
 
   private static boolean isOn(ApiRequest request, String name) {

@@ -22,6 +22,7 @@ record SearchRoutes(
   List<Route> routes() {
     return List.of(
         Route.get("/api/stories", UserAction.BROWSE, this::list),
+        Route.get("/api/names", UserAction.BROWSE, this::names),
         Route.get("/api/ready", UserAction.BROWSE, new ReadyQueue(lists)::answer),
         Route.query(SharedLists.PART_PATH, UserAction.ADMINISTER, this::part));
   }
@@ -30,6 +31,10 @@ record SearchRoutes(
     ListRequest asked = ListRequest.of(request, topics, node.sharding().count());
     String desk = DeskFields.folded(request.query().getOrDefault("desk", List.of("")).getFirst());
     return lists.answerTo(asked, request, lists.newsFor(request, desk)).response();
+  }
+
+  private ApiResponse names(ApiRequest request) throws InterruptedException {
+    return ApiResponse.json(SharedLists.await(localSearch.names(request.user())));
   }
 
   private ApiResponse part(ApiRequest request) throws InterruptedException {

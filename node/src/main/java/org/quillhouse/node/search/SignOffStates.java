@@ -68,6 +68,10 @@ final class SignOffStates {
     return disk.readStoryNow(stored, DiskLayout::batches);
   }
 
+  List<WireItem.State> statesOf(String story, Instant now) {
+    return of(story, now).states;
+  }
+
   /// Whether customers may use one of the story's items, now or when its embargo ends.
   boolean isOnWire(String story) {
     List<WireItem.State> states = of(story, Instant.now()).states;

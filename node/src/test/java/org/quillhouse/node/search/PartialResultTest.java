@@ -15,7 +15,7 @@ final class PartialResultTest {
         """
         {"question": {"words": "jury", "writer": "ana", "state": "ready", "urgency": 3, "limit": 50,
           "labels": [["desk sport"]], "changed": {"from": 1, "to": 2}, "order": "WAITING",
-          "after": {"rank": 1, "id": "a"}, "counts": true, "withOpen": false,
+          "after": {"rank": 1, "id": "a"}, "counts": true, "withOpen": false, "wire": "HELD",
           "reader": {"user": "ana", "role": "EDITOR", "expiresAtEpochMillis": 3, "groups": ["g"]}},
          "shards": [0, 7]}
         """);
@@ -29,7 +29,7 @@ final class PartialResultTest {
         {"stories": [{"id": "verdict", "slug": "COURT", "headline": "Not guilty", "byline": "Ana",
                       "urgency": "2", "state": "spiked", "excerpt": "The jury",
                       "changedAtMillis": 1800000000000, "present": ["ben"], "presentCount": 1,
-                      "fingerprint": "f", "unsentChanges": true,
+                      "fingerprint": "f", "unsentChanges": true, "matched": ["jury"], "why": "assigned", "embargo": "",
                       "desk": "sport", "assignee": "ana", "language": "en", "subjects": ["15000000"],
                       "readySinceMillis": 0, "restricted": false, "wire": ["released"]}],
          "covered": [7], "datings": {"7": 3},

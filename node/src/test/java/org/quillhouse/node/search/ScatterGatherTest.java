@@ -37,7 +37,8 @@ final class ScatterGatherTest {
           "",
           false,
           Routing.NONE,
-          List.of());
+          List.of(),
+          "");
   private static final PartialResult BEHIND =
       new PartialResult(
           List.of(VERDICT), List.of(), List.of(), Map.of(), Map.of(), AccessSeen.NONE);

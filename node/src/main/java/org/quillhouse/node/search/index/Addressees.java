@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.search.index.Addressee.Reason;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.edit.Edit;
@@ -89,7 +90,7 @@ final class Addressees {
                 .filter(it -> !it.equals(change.author().user()))
                 .stream())
         .limit(MAX_USERS)
-        .map(Addressee::exactly)
+        .map(it -> Addressee.exactly(it, Reason.RETURNED))
         .forEach(users::add);
     for (Conversation thread : threads.values()) {
       if (thread.isOpen() && users.size() < MAX_USERS) {
@@ -99,9 +100,11 @@ final class Addressees {
                     Comparator.comparingInt(Comment::seen).thenComparingLong(Comment::atMillis))
                 .writer;
         thread.comments.values().stream()
-            .flatMap(it -> Stream.concat(Stream.of(List.of(it.writer)), it.mentioned.stream()))
-            .flatMap(names ->
-                unanswered(names, last).stream().map(it -> new Addressee(it, names.getLast())))
+            .flatMap(it ->
+                Stream.concat(
+                    unanswered(List.of(it.writer), last, Reason.ANSWERED),
+                    it.mentioned.stream()
+                        .flatMap(names -> unanswered(names, last, Reason.MENTIONED))))
             .limit(MAX_USERS)
             .forEach(users::add);
       }
@@ -111,9 +114,9 @@ final class Addressees {
 
   /// Of the names that one mention may mean, the shortest first, those that `last` has not answered
   /// for. If it may mean `last`, it means no shorter name, but it may still mean a longer one.
-  private static List<String> unanswered(List<String> names, String last) {
+  private static Stream<Addressee> unanswered(List<String> names, String last, Reason reason) {
     int own = names.stream().map(DeskFields::folded).toList().lastIndexOf(DeskFields.folded(last));
-    return names.subList(own + 1, names.size());
+    return names.stream().skip(own + 1).map(it -> new Addressee(it, names.getLast(), reason));
   }
 
   private void addComment(Edit.Annotation annotation, JsonNode json) {

@@ -12,6 +12,7 @@ import org.quillhouse.node.config.Heap;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.DeskFields;
+import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.SourceFields;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.StoryAccess;
@@ -169,8 +170,10 @@ record IndexInput(
             field(DeskFields.LANGUAGE),
             DeskFields.subjectsIn(fields),
             readySinceMillis,
-            access.isRestricted()),
-        List.of());
+            access.isRestricted(),
+            field(Embargoes.FIELD)),
+        List.of(),
+        "");
   }
 
   String field(String name) {

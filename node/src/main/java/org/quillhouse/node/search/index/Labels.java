@@ -52,10 +52,22 @@ public final class Labels {
     return "for " + DeskFields.folded(user);
   }
 
-  static String awaiting(Addressee addressee) {
+  private static String awaiting(Addressee addressee) {
     return addressee.longest().equals(addressee.name())
         ? awaiting(addressee.name())
         : awaiting(addressee.name()) + OR_LONGER + DeskFields.folded(addressee.longest());
+  }
+
+  /// Goes beside the label `awaiting`, unless that is of a mention.
+  static String because(Addressee.Reason reason, String awaiting) {
+    return reason.word() + " " + awaiting;
+  }
+
+  static Stream<String> of(Addressee addressee) {
+    String awaiting = awaiting(addressee);
+    return addressee.reason() == Addressee.Reason.MENTIONED
+        ? Stream.of(awaiting)
+        : Stream.of(awaiting, because(addressee.reason(), awaiting));
   }
 
   /// A restricted story that the user may read has at least one of these. An admin's lists, too,

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.MultiTerms;
+import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
@@ -40,6 +41,22 @@ final class MentionedUser {
       }
     }
     return labels;
+  }
+
+  /// Why a story that has been found by the label `awaiting` is for that user.
+  static String reasonFor(String awaiting, Routing routing, IndexReader index, int document)
+      throws IOException {
+    for (Addressee.Reason reason : Addressee.Reason.values()) {
+      var label = new BytesRef(Labels.because(reason, awaiting));
+      PostingsEnum having =
+          MultiTerms.getTermPostingsEnum(index, StoryIndex.LABEL, label, PostingsEnum.NONE);
+      if (having != null && having.advance(document) == document) {
+        return reason.word();
+      }
+    }
+    return Labels.awaiting(routing.assignee()).equals(awaiting)
+        ? "assigned"
+        : Addressee.Reason.MENTIONED.word();
   }
 
   /// What follows `start` in each of the field's terms that begins with it.

@@ -13,6 +13,7 @@ public record Routing(
     String language,
     List<String> subjects,
     long readySinceMillis,
-    boolean restricted) {
-  public static final Routing NONE = new Routing("", "", "", List.of(), 0, false);
+    boolean restricted,
+    String embargo) {
+  public static final Routing NONE = new Routing("", "", "", List.of(), 0, false, "");
 }

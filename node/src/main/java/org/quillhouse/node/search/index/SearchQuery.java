@@ -3,6 +3,7 @@ package org.quillhouse.node.search.index;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.quillhouse.sync.node.env.Authenticator;
 /// @param reader null for the open stories, whose answer all users share. Otherwise it asks for the
 ///   restricted stories that this user may read.
 /// @param withOpen whether it asks for the open stories, as it does with no reader
+/// @param wire is not in the index, so each story that matches otherwise is looked up on the disk
 public record SearchQuery(
     String words,
     String writer,
@@ -35,7 +37,8 @@ public record SearchQuery(
     ListOrder.@Nullable Position after,
     boolean counts,
     Authenticator.@Nullable Pass reader,
-    boolean withOpen) {
+    boolean withOpen,
+    WireFilter wire) {
   static final int MAX_WORDS_CHARS = 200;
   public static final int MAX_LIMIT = 200;
   private static final int LEAST_URGENT = 9;
@@ -87,7 +90,8 @@ public record SearchQuery(
         after,
         counts,
         reader,
-        reader == null);
+        reader == null,
+        WireFilter.ANY);
   }
 
   public SearchQuery {
@@ -108,13 +112,33 @@ public record SearchQuery(
   /// The same question about the restricted stories that this user may read.
   public SearchQuery restrictedTo(Authenticator.Pass user) {
     return new SearchQuery(
-        words, writer, state, urgency, limit, labels, changed, order, after, counts, user);
+        words, writer, state, urgency, limit, labels, changed, order, after, counts, user, false,
+        wire);
   }
 
   /// The same question about all that this user may read, open or restricted.
   public SearchQuery allFor(Authenticator.Pass user) {
     return new SearchQuery(
-        words, writer, state, urgency, limit, labels, changed, order, after, counts, user, true);
+        words, writer, state, urgency, limit, labels, changed, order, after, counts, user, true,
+        wire);
+  }
+
+  /// Such stories are never counted, since that would look up every story there is.
+  public SearchQuery onlyIf(WireFilter filter) {
+    return new SearchQuery(
+        words,
+        writer,
+        state,
+        urgency,
+        limit,
+        labels,
+        changed,
+        order,
+        after,
+        counts && filter == WireFilter.ANY,
+        reader,
+        withOpen,
+        filter);
   }
 
   /// Whether whoever asks this may see a story with this list. It must name even an admin.
@@ -140,7 +164,15 @@ public record SearchQuery(
   }
 
   private boolean asksWhoIsAwaited() {
-    return labels.stream().flatMap(List::stream).anyMatch(it -> it.startsWith(Labels.awaiting("")));
+    return awaited().isPresent();
+  }
+
+  /// The [Labels#awaiting] label that it asks for, if any.
+  Optional<String> awaited() {
+    return labels.stream()
+        .flatMap(List::stream)
+        .filter(it -> it.startsWith(Labels.awaiting("")))
+        .findAny();
   }
 
   public boolean hasWords() {
@@ -152,6 +184,7 @@ public record SearchQuery(
     return hasWords()
         || !writer.isEmpty()
         || urgency > 0
+        || wire != WireFilter.ANY
         || asksWhoIsAwaited()
         || !changed.equals(Span.ALWAYS);
   }
@@ -164,7 +197,9 @@ public record SearchQuery(
         && story.changedAtMillis() < changed.to
         && (urgency == 0 || urgencies().contains(story.urgency()))
         && (state == null
-            ? story.state() != StoryState.SPIKED || isOnWire.test(story.id())
+            ? story.state() != StoryState.SPIKED
+                || (wire != WireFilter.ANY && wire != WireFilter.NONE)
+                || isOnWire.test(story.id())
             : story.state() == state);
   }
 

@@ -120,7 +120,7 @@ public final class StoryIndex implements Closeable {
       List.of("slug", "headline", "byline", "dateline", "note");
 
   private static final Map<String, String> FORMAT =
-      Map.of("words", SearchTerms.VERSION, "kinds", "9");
+      Map.of("words", SearchTerms.VERSION, "kinds", "10");
 
   private static final double BUFFER_MEGABYTES = 8;
 
@@ -280,7 +280,7 @@ public final class StoryIndex implements Closeable {
     Stream.of(
             Labels.of(summary.routing()),
             Labels.ofReaders(story.access()),
-            story.addressees().stream().map(Labels::awaiting).toList())
+            story.addressees().stream().flatMap(Labels::of).toList())
         .flatMap(Collection::stream)
         .forEach(label -> document.add(new StringField(LABEL, label, Field.Store.NO)));
     document.add(new StoredField(ROUTING, Json.MAPPER.writeValueAsString(summary.routing())));
@@ -462,14 +462,37 @@ public final class StoryIndex implements Closeable {
                     .scoreDocs;
             for (int i = 0; i < page.length && summaries.size() < limit; i++) {
               last = (FieldDoc) page[i];
-              readable(stored.document(last.doc), question, question.words())
-                  .filter(question::isAhead)
-                  .filter(isListed)
-                  .ifPresent(summaries::add);
+              Optional<StorySummary> row =
+                  readable(stored.document(last.doc), question, question.words())
+                      .filter(question::isAhead)
+                      .filter(isListed);
+              if (row.isPresent()) {
+                summaries.add(withReason(row.get(), question, searcher, last.doc));
+              }
             }
           } while (page.length == limit && summaries.size() < limit && !searcher.timedOut());
           return new Found(summaries, !searcher.timedOut());
         });
+  }
+
+  private static StorySummary withReason(
+      StorySummary row, SearchQuery question, IndexSearcher searcher, int document)
+      throws IOException {
+    Optional<String> awaiting = question.awaited();
+    return awaiting.isEmpty()
+        ? row
+        : row.because(
+            MentionedUser.reasonFor(
+                awaiting.get(), row.routing(), searcher.getIndexReader(), document));
+  }
+
+  /// The desks and the writers of the stories that were never restricted.
+  public KnownNames names() throws IOException {
+    try (Snapshot now = snapshot()) {
+      return KnownNames.in(
+          now.searcher().getIndexReader(),
+          List.of(new Term(LABEL, Labels.RESTRICTED), HAS_RECORDS, UNLISTED));
+    }
   }
 
   /// Counts what [#find] would give on all its pages. Only stories that were ever restricted,
@@ -797,7 +820,8 @@ public final class StoryIndex implements Closeable {
         fields[5],
         false,
         routing,
-        List.of());
+        List.of(),
+        "");
   }
 
   private static Routing routingIn(Document document) {

@@ -16,6 +16,7 @@ import org.quillhouse.sync.StoryState;
 /// @param fingerprint changes whenever anything does that a sign-off would send
 /// @param unsentChanges whether it went out whole, and now differs from that
 /// @param matched the words of this row that a search has found, in the forms that it has
+/// @param why in a list of what awaits a user, why this does. Otherwise it is empty.
 public record StorySummary(
     String id,
     String slug,
@@ -31,7 +32,8 @@ public record StorySummary(
     String fingerprint,
     boolean unsentChanges,
     @JsonUnwrapped Routing routing,
-    List<String> matched) {
+    List<String> matched,
+    String why) {
 
   private static final int MAX_PRESENT = 5;
 
@@ -51,7 +53,8 @@ public record StorySummary(
         fingerprint,
         unsentChanges,
         routing,
-        matched);
+        matched,
+        why);
   }
 
   /// The same place and state in the list, with the words of a later reading.
@@ -71,7 +74,8 @@ public record StorySummary(
         later.fingerprint,
         unsentChanges,
         routing,
-        matched);
+        matched,
+        why);
   }
 
   StorySummary withMatchesOf(String typed) throws IOException {
@@ -91,7 +95,28 @@ public record StorySummary(
         fingerprint,
         unsentChanges,
         routing,
-        SearchTerms.matchesIn(shown, typed, routing.language()));
+        SearchTerms.matchesIn(shown, typed, routing.language()),
+        why);
+  }
+
+  StorySummary because(String reason) {
+    return new StorySummary(
+        id,
+        slug,
+        headline,
+        byline,
+        urgency,
+        state,
+        excerpt,
+        changedAtMillis,
+        present,
+        presentCount,
+        wire,
+        fingerprint,
+        unsentChanges,
+        routing,
+        matched,
+        reason);
   }
 
   StorySummary withUrgency(int value) {
@@ -110,7 +135,8 @@ public record StorySummary(
         fingerprint,
         unsentChanges,
         routing,
-        matched);
+        matched,
+        why);
   }
 
   public StorySummary with(
@@ -131,6 +157,7 @@ public record StorySummary(
         fingerprint,
         sentFingerprint.filter(sent -> !sent.equals(fingerprint)).isPresent(),
         routing,
-        matched);
+        matched,
+        why);
   }
 }

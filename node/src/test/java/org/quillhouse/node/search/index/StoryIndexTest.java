@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
@@ -204,7 +205,7 @@ final class StoryIndexTest {
     "pt-BR, eleições, eleição",
     "it, elezioni, elezione",
     "nl, verkiezingen, verkiezing",
-    "tr, seçimler, seçim",
+    "tr, kitaplar, kitap",
     "el, εκλογές, εκλογών",
     "en, derails, derail",
     "'', derails, derail"
@@ -272,7 +273,56 @@ final class StoryIndexTest {
     }
   }
 
+  @Test
+  void aRowThatAwaitsAUserSaysWhy() throws IOException {
+    try (var index = open()) {
+      put(index, "a", Map.of("assignee", "Rui"), "", Set.of(), Set.of());
+      put(
+          index,
+          "b",
+          Map.of(),
+          "",
+          Set.of(),
+          Set.of(Addressee.exactly("rui", Addressee.Reason.ANSWERED)));
+      putComment(index, "c", "ana", "@rui please check");
+      put(
+          index,
+          "d",
+          Map.of("assignee", "rui"),
+          "",
+          Set.of(),
+          Set.of(Addressee.exactly("rui", Addressee.Reason.RETURNED)));
+
+      assertThat(rowsAwaiting(index, "rui"))
+          .extracting(StorySummary::why)
+          .containsExactly("assigned", "answered", "mentioned", "returned");
+    }
+  }
+
+  @Test
+  void theKnownNamesAreThoseOfOpenStoriesAsTheyAreNow() throws IOException {
+    try (var index = open()) {
+      put(index, "a", Map.of("desk", "Sprot"), "", Set.of("Rui Costa"), Set.of());
+      put(index, "a", Map.of("desk", "Sport"), "", Set.of("Rui Costa", "(embargo)"), Set.of());
+      put(index, "b", Map.of(), "", Set.of("ana"), Set.of());
+      put(
+          index,
+          "private-0123456789abcdef-a",
+          Map.of("desk", "Mole hunt"),
+          "",
+          Set.of("mole"),
+          Set.of());
+
+      assertThat(index.names().desks()).containsExactly("sport");
+      assertThat(index.names().people()).containsExactly("Rui Costa", "ana");
+    }
+  }
+
   private static List<String> awaiting(StoryIndex index, String user) throws IOException {
+    return rowsAwaiting(index, user).stream().map(StorySummary::id).toList();
+  }
+
+  private static List<StorySummary> rowsAwaiting(StoryIndex index, String user) throws IOException {
     var query =
         new SearchQuery(
             "",
@@ -286,9 +336,7 @@ final class StoryIndexTest {
             null,
             false,
             null);
-    return index.find(query, List.of(), _ -> true).summaries().stream()
-        .map(StorySummary::id)
-        .toList();
+    return index.find(query, List.of(), _ -> true).summaries();
   }
 
   private static void putComment(StoryIndex index, String id, String writer, String words)
@@ -333,7 +381,7 @@ final class StoryIndexTest {
             0,
             false,
             true,
-            StoryAccess.OPEN,
+            StoryAccess.of(id, List.of(), LossStamp.NONE),
             0,
             addressees);
     index.put(story, story.summary(0), 1);

@@ -1,0 +1,32 @@
+import { askCluster } from "./api";
+import { element } from "./element";
+
+const FIELDS: Record<string, string> = { desk: "desks", assignee: "people", writer: "people" };
+const FRESH_MILLIS = 10_000;
+
+let latest: { names: Promise<Record<string, string[]>>; millis: number } | undefined;
+
+/** Has the box for a desk or a person offer those that the cluster knows. It still takes any other. */
+export function offerKnownNames(input: HTMLInputElement, field: string): void {
+  const kind = FIELDS[field];
+  if (!kind) return;
+  const id = `known-${kind}`;
+  input.setAttribute("list", id);
+  input.addEventListener("focus", async () => {
+    const names = (await knownNames())[kind];
+    if (!names) return;
+    const list =
+      document.getElementById(id) ?? document.body.appendChild(element("datalist", { id }));
+    list.replaceChildren(...names.map((value) => element("option", { value })));
+  });
+}
+
+function knownNames(): Promise<Record<string, string[]>> {
+  if (!latest || Date.now() - latest.millis > FRESH_MILLIS) {
+    const names = askCluster("/api/names")
+      .then((answer) => (answer.ok ? answer.json() : {}))
+      .catch(() => ({}));
+    latest = { names, millis: Date.now() };
+  }
+  return latest.names;
+}
