@@ -1,5 +1,7 @@
 package org.quillhouse.node.signoff;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.node.signoff.FakeWire.EMBARGO;
 import static org.quillhouse.node.signoff.item.SignOffKind.CORRECTION;
@@ -30,32 +32,39 @@ class TakesTest {
   private FakeWire wire = new FakeWire();
   private int asks;
 
+  /// The seeds run side by side, since a node really sleeps while it waits for a dead rival.
   @Test
   void numbersRiseByOneInTheLedgersOrderAndStayWithTheirItemsWhoeverRacesOrDies() {
-    for (int seed = 0; seed < 200; seed++) {
-      wire = new FakeWire();
-      var random = new Random(seed * 0x9E3779B97F4A7C15L);
-      for (int turn = 0; turn < 8; turn++) {
-        Ask rival = anyRequest(random);
-        FakeNode node =
-            random.nextBoolean()
-                ? wire.node().dyingAtWrite(random.nextInt(6))
-                : wire.node().beforeWrite(random.nextInt(4), () -> wire.node().statusOf(rival));
-        node.statusOf(anyRequest(random));
-      }
-
-      List<SignOffSummary> fed = wire.customer().poll();
-
-      List<SignOffSummary> all = signOffs();
-      List<SignOffSummary> firsts = all.stream().filter(it -> it.follows() == null).toList();
-      assertThat(firsts.stream().map(TakesTest::numberOf))
-          .as("seed %d", seed)
-          .containsExactlyElementsOf(IntStream.rangeClosed(1, firsts.size()).boxed().toList());
-      for (SignOffSummary each : fed) {
-        assertThat(firsts.get(numberOf(each) - 1).uri()).as("seed %d", seed).isEqualTo(each.uri());
-      }
-      assertThat(fed).as("seed %d", seed).hasSameSizeAs(all);
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      IntStream.range(0, 200)
+          .mapToObj(seed -> CompletableFuture.runAsync(() -> new TakesTest().race(seed), threads))
+          .toList()
+          .forEach(CompletableFuture::join);
     }
+  }
+
+  private void race(int seed) {
+    var random = new Random(seed * 0x9E3779B97F4A7C15L);
+    for (int turn = 0; turn < 8; turn++) {
+      Ask rival = anyRequest(random);
+      FakeNode node =
+          random.nextBoolean()
+              ? wire.node().dyingAtWrite(random.nextInt(6))
+              : wire.node().beforeWrite(random.nextInt(4), () -> wire.node().statusOf(rival));
+      node.statusOf(anyRequest(random));
+    }
+
+    List<SignOffSummary> fed = wire.customer().poll();
+
+    List<SignOffSummary> all = signOffs();
+    List<SignOffSummary> firsts = all.stream().filter(it -> it.follows() == null).toList();
+    assertThat(firsts.stream().map(TakesTest::numberOf))
+        .as("seed %d", seed)
+        .containsExactlyElementsOf(IntStream.rangeClosed(1, firsts.size()).boxed().toList());
+    for (SignOffSummary each : fed) {
+      assertThat(firsts.get(numberOf(each) - 1).uri()).as("seed %d", seed).isEqualTo(each.uri());
+    }
+    assertThat(fed).as("seed %d", seed).hasSameSizeAs(all);
   }
 
   @Test
