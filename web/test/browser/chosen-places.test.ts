@@ -1,5 +1,4 @@
 import { afterEach, expect, test } from "vitest";
-import { knownBug } from "../known-bug";
 import { arrive, forgive, savedText } from "./support/fixtures";
 import { copied, hasRows } from "./support/spreadsheet";
 import type { Tab } from "./support/tab";
@@ -229,30 +228,6 @@ test("a key is refused if the caret's row has been moved away, however long befo
   await ben.page.getByText("deleted or moved the row").waitFor();
   await hasRows("South|210||230\nNorth|110|12000|130\n|310|320|330", ben);
 });
-
-knownBug(
-  "a digit that is added offline to a last cell stays in its row when a colleague adds the next row",
-  /in another row/,
-  async () => {
-    const [ana, ben] = await twoWithTable();
-    ben.proxy.cut();
-    // Each does both, so that the tie goes wrong once, whoever wins it.
-    for (const [tab, cellAfter, rowAfter] of [
-      [ana, "130", "230"],
-      [ben, "230", "130"],
-    ] as const) {
-      await tab.caretAfter(cellAfter);
-      await tab.type("7");
-      await tab.caretAfter(rowAfter);
-      await tab.type("\nWest");
-    }
-    ben.proxy.mend();
-    await expect.poll(savedText).toMatch(/West.*West/s);
-    await expect.poll(() => ana.cardCount()).toBeGreaterThan(0);
-
-    expect(await savedText(), "in another row").not.toMatch(/West.*7/);
-  },
-);
 
 test("Replace all leaves a match with a raised figure, and keeps each word's capital", async () => {
   const ana = await arrive("ana");

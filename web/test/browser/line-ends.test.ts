@@ -1,5 +1,9 @@
-import { expect, test } from "vitest";
-import { arrive, savedText } from "./support/fixtures";
+import { afterEach, expect, test } from "vitest";
+import { arrive, forgive, savedText } from "./support/fixtures";
+import { copied, hasRows } from "./support/spreadsheet";
+
+// Chromium reports the styles in pasted HTML, though that is only parsed.
+afterEach(() => forgive(/inline style/));
 
 // This states a limit of docs/limits.md: the only other places would split Ana's run.
 test("words that are added to a line whose writer has typed on into the next follow hers, with a card", async () => {
@@ -15,4 +19,30 @@ test("words that are added to a line whose writer has typed on into the next fol
 
   await expect.poll(() => savedText()).toBe("North 130\nWest seats");
   for (const tab of [ana, ben]) await expect.poll(() => tab.cardCount()).toBe(1);
+});
+
+// This states a limit too: the writers' names decide the tie, whatever they typed.
+test("a digit that is added offline to a last cell can join the row that a colleague adds, with a card", async () => {
+  const rows = "North|110|130\nSouth|210|230\nEast|310|330";
+  const ana = await arrive("ana");
+  await ana.paste(copied(rows));
+  await hasRows(rows);
+  const ben = await arrive("ben", 1);
+  ben.proxy.cut();
+
+  // Each does both, so that the tie goes wrong once, whoever wins it.
+  for (const [tab, cellAfter, rowAfter] of [
+    [ana, "130", "230"],
+    [ben, "230", "130"],
+  ] as const) {
+    await tab.caretAfter(cellAfter);
+    await tab.type("7");
+    await tab.caretAfter(rowAfter);
+    await tab.type("\nWest");
+  }
+  ben.proxy.mend();
+
+  await expect.poll(savedText).toMatch(/West.*West/s);
+  expect(await savedText()).toMatch(/West.*7/);
+  for (const tab of [ana, ben]) await expect.poll(() => tab.cardCount()).toBeGreaterThan(0);
 });
