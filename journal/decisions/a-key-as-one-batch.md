@@ -119,6 +119,7 @@ A story's own objects are made together and lie together, so they were the cheap
 - We expected change 3 to gain 15%. Most of the reads that it removed were only the first to reach an object, and the next reader then paid for it.
 - From a profile we put the spare streams at 3% of a crowd's cost. Removing them saved 14%, since each copy comes in another turn and finds its authors cold again.
 - A key that was forwarded at once could pass the probe that opens a story. The probe then found it unsaved and woke both other homes, which `PassiveHomeTest` caught. A key now waits for a probe that is due.
+- We thought that the scripted scenes guarded the short road's comparison of checksums, as they do the long road's. With that comparison planted out, six of their classes passed. `ForkedRunTest` now has a scene for it.
 
 ## What is left
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.ClonedLaptop;
 import org.quillhouse.trials.simulator.actors.SimServer;
@@ -63,6 +65,34 @@ class ForkedRunTest {
 
     assertThat(scene.read(scene.a)).isIn("free>not guilty", ">not guiltyfree");
     scene.world.clones.forEach(ClonedLaptop::checkSettled);
+  }
+
+  @Test
+  void aKeyThatComesNextByItsNumberIsNotAppliedOnTopOfTheClonesSteps() {
+    twin.online();
+    clone.online();
+    scene.pass(8_000);
+    scene.partition(List.of(scene.b));
+    type(clone, 0, "free");
+    type(twin, 0, "not ");
+    scene.pass(6_000);
+
+    // The twin's first word is saved by now, so the guest forwards only its second to home b.
+    scene.partition();
+    scene.cut(scene.b, scene.a);
+    scene.cut(scene.b, scene.c);
+    scene.pass(3_000);
+    type(twin, 4, "guilty");
+    scene.pass(500);
+
+    assertThat(stepsOnTheDiskOf(scene.a)).isEqualTo("not guilty".length());
+    assertThat(stepsOnTheDiskOf(scene.b)).isEqualTo("free".length());
+  }
+
+  private static int stepsOnTheDiskOf(SimServer home) {
+    return home.durableState().contentsOf(DiskLayout.storyPrefix(STORY)).version().stream()
+        .mapToInt(Map.Entry::getValue)
+        .sum();
   }
 
   private void type(ClonedLaptop laptop, int at, String words) {
