@@ -18,7 +18,7 @@ a restart 5.2 s, a copied folder 6.3 s and an empty disk 7.7 s. Profiles of the 
 The core's profile is flat. The empty node also spent about 1 s on ZooKeeper and Helix, which it then started at once. Copying such stories in bulk was not built:
 the other homes subscribe to each when the node returns, so it would load them all the same.
 
-**Fix.** [Nodes now send less](../../decisions/blackout-congestion.md), which is mostly for blackouts, and was not timed. Promise 7 excepts processors that cannot carry the load, but the agency's brief does not.
+**Fix.** [Nodes first sent less](../../decisions/blackout-congestion.md), which was not timed. They now [copy those stories as bytes](../../decisions/catching-up-by-bytes.md), and idle ones no longer subscribe.
+The runs that found this have not been repeated, so it stays open.
 
-**Test.** `RefillTimeTest.soItDoesThoughItsProcessorIsSlow` is expected to fail. It simulates a cost for each story. Its twin without that
-cost passes, so in the simulator no timer holds a restarted home up.
+**Test.** `RefillTimeTest.aRestartedHomeCatchesUpWithinFiveSecondsThoughItsProcessorIsSlow` was an expected failure, and passes. It simulates a cost for each story that is loaded, and a tenth of that for each that comes as bytes.
