@@ -19,7 +19,8 @@ export function takeHeadline(
     input.setCustomValidity(isClean ? "" : "This has invisible characters. Type it again.");
     onInput();
   });
-  return [input, element("label", { class: "reason" }, "This take’s own title (optional)", input)];
+  const label = "This take’s own title (optional)";
+  return [input, element("label", { class: "take-title" }, label, input)];
 }
 
 /** Clients would have the same words in two items, and a correction of one would miss the other. */
