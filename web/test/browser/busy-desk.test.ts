@@ -9,7 +9,7 @@ test("a busy desk is named, gets few offers, and still saves every key", async (
   const machine = await Machine.start();
   // One browser cannot overload a node, so the test adds Busy to what the real node says.
   let offers = 0;
-  await machine.context.routeWebSocket(/\/sync$/, (socket) => {
+  await machine.context.routeWebSocket(/\/sync\//, (socket) => {
     const node = socket.connectToServer();
     socket.onMessage((message) => {
       if (message[0] === OFFER) {

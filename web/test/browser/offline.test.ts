@@ -442,7 +442,7 @@ test("with no storage, a user whose token expires is not told that this laptop h
     };
   });
   let isExpired = true;
-  await machine.context.routeWebSocket(/\/sync$/, (socket) => {
+  await machine.context.routeWebSocket(/\/sync\//, (socket) => {
     if (isExpired) socket.onMessage(() => socket.send(EXPIRED));
     else socket.connectToServer();
   });

@@ -16,7 +16,7 @@ test("a tab that is too old for the desk says so, and keeps its edits for the ne
   const machine = await Machine.start();
   // The test gives the answer of a node of a far later release, until the page has reloaded.
   let isTooOld = true;
-  await machine.context.routeWebSocket(/\/sync$/, (socket) => {
+  await machine.context.routeWebSocket(/\/sync\//, (socket) => {
     if (isTooOld) socket.onMessage(() => socket.send(ONLY_PROTOCOLS_8_TO_9));
     else socket.connectToServer();
   });
