@@ -84,4 +84,5 @@ The small opening may have become slower. Two later runs of the arrays took 655 
 
 - **That the blind spots could simply be copied.** A scratch list of `Concurrency` grew only as new authors came, so a copy's was too short, and the page opened a card that no other replica had. The property test of cards found it before it landed.
 - **That an undo needs only the places of the user's letters.** It also follows the ranges that they formatted, and a joined change would have dropped such a step. We found that by listing all that maps a position, and a test then failed.
+- **That the count of words at the end of the typing is the final one.** `bench browser` first said that a crowd was shown after 15 s, in a starved run whose nodes took 39 s to save it. It now looks only once the page has the cluster's text.
 - **That handing over a page costs nothing, so it could wait its turn.** Each slice of 5 ms was followed by a frame of 100 ms.

@@ -4,7 +4,8 @@
  *
  *     open URL        milliseconds until the text is up to date, painted and ready for a key
  *     type KEYS SEED  for each key, the milliseconds from when it was due to the frame that has it
- *     merge KEYS SEED the same, and the milliseconds until the page showed 99% of the words that came meanwhile
+ *     watch           nothing, but the page's count of words is noted from then on
+ *     shown           the milliseconds from `watch` until the page showed the backlogs that came since
  *     text            the story, once the page says that it is saved
  *
  * What the page logs goes to stderr. Some of Playwright's calls wait for ever on a page that hangs,
@@ -98,9 +99,8 @@ async function type(page: Page, keys: number, seed: number): Promise<object> {
   return { millis, lateMillis, words, people };
 }
 
-/** Colleagues go on typing, so the whole of a backlog cannot be told from the count of words. */
-async function merge(page: Page, keys: number, seed: number): Promise<object> {
-  const beganMillis = Date.now();
+/** Notes the page's count of words from now on. */
+async function watchWords(page: Page): Promise<object> {
   await page.getByRole("contentinfo").evaluate((footer) => {
     const note = () => {
       const words = Number(/\d+/.exec(footer.textContent.replaceAll(",", ""))?.[0]);
@@ -113,11 +113,20 @@ async function merge(page: Page, keys: number, seed: number): Promise<object> {
       characterData: true,
     });
   });
-  const typed = await type(page, keys, seed);
+  return {};
+}
+
+/** Colleagues go on typing, so a backlog's end is taken to be the count's last jump, or else nine tenths of its rise. */
+async function shown(page: Page): Promise<object> {
   const counts = await page.evaluate(() => probe.wordCounts);
-  const [first = 0, last = 0] = [counts[0]?.words, counts.at(-1)?.words];
-  const shown = counts.find(({ words }) => words - first >= 0.99 * (last - first));
-  return { ...typed, shownMillis: (shown?.epochMillis ?? Infinity) - beganMillis };
+  const [first] = counts;
+  if (!first) throw new Error("the words were not watched");
+  const rise = (counts.at(-1)?.words ?? 0) - first.words;
+  const end = counts.findLast(({ words }, index) => {
+    const before = counts[index - 1]?.words ?? words;
+    return words - before > rise / 100 || before - first.words < 0.9 * rise;
+  });
+  return { millis: (end ?? first).epochMillis - first.epochMillis };
 }
 
 async function figureIn(text: Promise<string | null>): Promise<number> {
@@ -145,7 +154,8 @@ async function serveCommands(browser: BrowserContext): Promise<void> {
     const actions: Record<string, () => Promise<object>> = {
       open: () => open(page, first),
       type: () => type(page, Number(first), Number(second)),
-      merge: () => merge(page, Number(first), Number(second)),
+      watch: () => watchWords(page),
+      shown: () => shown(page),
       text: () => savedText(page),
     };
     console.log(JSON.stringify(await actions[String(action)]?.()));

@@ -85,12 +85,13 @@ public final class BrowserBench extends ClusterBenchmark {
       JsonNode first = browser.ask("open " + signInUrl, PATIENCE);
       run.sleepUntil(OPENING_SECONDS * 0.7);
       JsonNode again = browser.ask("open " + address, PATIENCE);
-      JsonNode steady = ask(browser, "type", options.seconds());
+      JsonNode steady = type(browser, options.seconds());
       reporter.laptop().thread().execute(reporter.laptop()::online);
-      JsonNode merging = ask(browser, "type", MERGING_SECONDS);
+      JsonNode merging = type(browser, MERGING_SECONDS);
+      browser.ask("watch", PATIENCE);
       crowd.forEach(each -> each.laptop().thread().execute(each.laptop()::online));
       double returned = run.second();
-      JsonNode crowded = ask(browser, "merge", CROWD_SECONDS);
+      JsonNode crowded = type(browser, CROWD_SECONDS);
       if (run.second() > seconds + SPARE_SECONDS) {
         throw new BenchFailure(
             "the browser took so long that the others had stopped typing; its opens took "
@@ -119,6 +120,8 @@ public final class BrowserBench extends ClusterBenchmark {
       if (!browser.ask("text", PATIENCE).path("text").asString().equals(reporter.story().text())) {
         throw new BenchFailure("the browser's text differs from the cluster's");
       }
+      // Only now is the page known to have them all.
+      JsonNode shown = browser.ask("shown", PATIENCE);
       crowd.forEach(each -> each.laptop().stop().join());
       reporter.laptop().stop().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
 
@@ -135,7 +138,7 @@ public final class BrowserBench extends ClusterBenchmark {
       measurements.atMost(
           "a crowd's backlogs: shown",
           "ms",
-          crowded.path("shownMillis").asDouble(),
+          shown.path("millis").asDouble(),
           backlog == OfflineReporter.Backlog.SCATTERED ? 3_000.0 : 1_500.0);
       add(measurements, "during a crowd's merge: ", crowded, null);
     }
@@ -168,9 +171,9 @@ public final class BrowserBench extends ClusterBenchmark {
             .sum());
   }
 
-  private JsonNode ask(Chromium browser, String verb, int seconds) {
+  private JsonNode type(Chromium browser, int seconds) {
     return browser.ask(
-        verb + " " + KEYS_A_SECOND * seconds + " " + options.seed(), PATIENCE.plusSeconds(seconds));
+        "type " + KEYS_A_SECOND * seconds + " " + options.seed(), PATIENCE.plusSeconds(seconds));
   }
 
   private static void add(
