@@ -46,3 +46,15 @@ I expected one replay with insertions first to find every past text. A test agai
 
 `StoredWords` reads a stopped node's folder as a thief would. `PurgeTest` first runs it on a disk that still has the words, and demands all ten kinds of marker. That disk then returns while another node is refilled from it.
 No seed of the simulator purges.
+
+## One trial by hand
+
+Six nodes with TLS had 2,276 stories and a follower, while six laptops typed ten keys a second each. The machine's load average was about 70 on 32 cores, so the times are only upper bounds. Each includes the command's own start, of 3 to 5 s.
+
+| Step | Time, s | Saves meanwhile: p99; worst, ms |
+| --- | --: | --- |
+| `grep` of the 4 MB backup | 4.7 | |
+| `purge` of a line's first story | 16.8 | 426; 530 |
+| `purge` of its second with one node paused, which exited with 1; and again | 27.0; 10.6 | 232; 397 |
+
+No save was refused. Afterwards `StoredWords` found nothing on any disk, in the follower's folder or in `archivings`. Nothing larger was timed, so what compacting a year's store costs the saves is not known.

@@ -453,6 +453,27 @@ test("the update of a flash that was sent over notes is the whole story, and ask
   ]);
 });
 
+test("a kill can leave out the headline that a hold repeats", async () => {
+  const ana = await editorWith("A child gave evidence.");
+  await ana.page.getByLabel("Headline").fill("Jane Doe testifies");
+  await release(ana);
+  await ana.button("Hold").click();
+  await ana.page.getByLabel("Reason").fill("Checking");
+  await send(ana);
+  await ana.button("Kill").click();
+  await ana.page.getByLabel("Reason").fill("Court order");
+  await dialogOf(ana).getByLabel("Leave out the headline and slug").check();
+  await send(ana);
+
+  await expect
+    .poll(async () => (await onTheWire()).map(({ kind, fields }) => [kind, fields.headline]))
+    .toEqual([
+      ["release", "Jane Doe testifies"],
+      ["hold", "Jane Doe testifies"],
+      ["kill", undefined],
+    ]);
+});
+
 test("a hold that a colleague's kill has overtaken says so", async () => {
   const [ana, ben] = await Promise.all([editorWith("Nine dead"), arrive("ben", 1)]);
   await release(ana);

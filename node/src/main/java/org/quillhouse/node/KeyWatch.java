@@ -1,6 +1,7 @@
 package org.quillhouse.node;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import org.quillhouse.node.config.ClusterSecret;
@@ -30,6 +31,9 @@ public final class KeyWatch implements Feature {
   private static final Logger LOG = LoggerFactory.getLogger(KeyWatch.class);
   private static final Duration PERIOD = Duration.ofMillis(500);
 
+  /// Checking every socket's token holds up the core, and a command asks several times a second.
+  private static final Duration SOCKETS_AGE = Duration.ofSeconds(5);
+
   /// @param keys the ids of those that it accepts, oldest first
   /// @param isApplied whether its sockets, its links and its ZooKeeper all go by these
   /// @param trouble why it cannot use its file, or nothing
@@ -50,6 +54,7 @@ public final class KeyWatch implements Feature {
   private KeyRing applied;
   private boolean areLinksApplied = true;
   private String trouble = "";
+  private Instant socketsSeenAt = Instant.EPOCH;
 
   KeyWatch(
       ClusterSecret secret,
@@ -96,7 +101,9 @@ public final class KeyWatch implements Feature {
   }
 
   private synchronized Report report() throws InterruptedException, CoreBusyException {
-    if (applied.keys().size() > 1) {
+    if (applied.keys().size() > 1
+        && Duration.between(socketsSeenAt, clock.instant()).abs().compareTo(SOCKETS_AGE) > 0) {
+      socketsSeenAt = clock.instant();
       // A laptop shows its token only when it connects.
       core.ask(() -> {
         node.recheckTokens();

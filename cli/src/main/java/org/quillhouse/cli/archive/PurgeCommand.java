@@ -124,6 +124,7 @@ public final class PurgeCommand implements Callable<Integer> {
 
   /// Returns the copies that have not confirmed, each with the reason.
   private Map<String, String> awaitCopies(AdminClient admin) throws InterruptedException {
+    List<Member> nodes = admin.everyMember();
     Instant began = Instant.now();
     var heardAt = new HashMap<String, Instant>();
     var obstacles = new TreeMap<String, String>();
@@ -133,7 +134,7 @@ public final class PurgeCommand implements Callable<Integer> {
       obstacles.clear();
       isWorthWaiting = false;
       boolean isFollowed = false;
-      for (var answer : askEach(admin).entrySet()) {
+      for (var answer : askEach(admin, nodes).entrySet()) {
         String node = answer.getKey();
         Optional<PurgeRoutes.Progress> progress = answer.getValue().join();
         isFollowed |= progress.filter(PurgeRoutes.Progress::isFollowed).isPresent();
@@ -161,11 +162,11 @@ public final class PurgeCommand implements Callable<Integer> {
   }
 
   private Map<String, CompletableFuture<Optional<PurgeRoutes.Progress>>> askEach(
-      AdminClient admin) {
+      AdminClient admin, List<Member> nodes) {
     var body =
         HttpRequest.BodyPublishers.ofString(
             Json.MAPPER.writeValueAsString(new PurgeRoutes.Subject(story)));
-    return admin.members().stream()
+    return nodes.stream()
         .collect(
             Collectors.toMap(
                 Member::name,

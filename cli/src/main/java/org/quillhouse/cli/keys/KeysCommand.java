@@ -9,6 +9,7 @@ import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.KeyRing;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -105,8 +106,9 @@ public final class KeysCommand {
       throws InterruptedException {
     Instant deadline = Instant.now().plus(REREAD_TIME);
     try (var admin = new AdminClient(folder)) {
+      List<Member> members = admin.everyMember();
       while (true) {
-        NodesKeys nodes = NodesKeys.ask(admin, admin.members());
+        NodesKeys nodes = NodesKeys.ask(admin, members);
         if (nodes.lacking(ring).isEmpty() || Instant.now().isAfter(deadline)) {
           return nodes;
         }

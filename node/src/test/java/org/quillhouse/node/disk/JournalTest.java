@@ -1,8 +1,12 @@
 package org.quillhouse.node.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -174,6 +178,38 @@ final class JournalTest {
             .append('=')
             .append(Arrays.hashCode(it.value()))
             .append(' '));
+    return all.toString();
+  }
+
+  @Test
+  void noFileHasADeletedValueOnceTheStoreHasDroppedWhatIsGone(@TempDir Path dir)
+      throws IOException {
+    byte[] key = {'s', 1};
+    byte[] other = {'s', 2};
+    try (RocksStore store = RocksStore.open(dir, WINDOW_BYTES)) {
+      store.write(List.of(new Disk.Put(key, "Smith, in a table".getBytes(UTF_8))));
+    }
+    try (RocksStore store = RocksStore.open(dir, WINDOW_BYTES)) {
+      store.commit(
+          List.of(
+              new Disk.Put(key, "Jones, in a record".getBytes(UTF_8)),
+              new Disk.Put(other, "Brown".getBytes(UTF_8))));
+      store.commit(List.of(new Disk.Delete(key)));
+      assertThat(bytesIn(dir)).contains("Smith", "Jones");
+
+      store.dropWhatIsGone();
+
+      assertThat(bytesIn(dir)).contains("Brown").doesNotContain("Smith", "Jones");
+    }
+  }
+
+  private static String bytesIn(Path folder) throws IOException {
+    var all = new StringBuilder();
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.toList()) {
+        all.append(Files.readString(file, StandardCharsets.ISO_8859_1));
+      }
+    }
     return all.toString();
   }
 }

@@ -19,6 +19,8 @@ import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.LaptopOptions;
 import org.quillhouse.laptop.LaptopPool;
 import org.quillhouse.laptop.Story;
+import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.membership.zookeeper.ZooKeeperSession;
 import org.quillhouse.node.membership.zookeeper.ZooKeeperSettings;
@@ -56,7 +58,13 @@ final class KeysTest {
         String added = Files.readString(keysOfN3);
         Files.writeString(keysOfN3, stolen);
         eventually(() -> assertThat(site.metric(n3, "quillhouse_keys")).isOne());
-        assertThat(keys(site, "use").stderr()).contains("nothing was changed", ": n3.");
+        var folder = new ClusterFolder(site.dir());
+        ClusterFile whole = folder.clusterFile();
+        folder.write(new ClusterFile(whole.nodes().subList(0, 2), whole.ca()));
+        assertThat(keys(site, "use").stderr())
+            .as("from a folder that does not list n3")
+            .contains("nothing was changed", ": n3.");
+        folder.write(whole);
         assertThat(keys(site, "drop").stderr()).contains("run `keys use` first");
         Files.writeString(keysOfN3, added);
         ApiUser.command(site, "keys", "use");

@@ -155,8 +155,8 @@ public final class GossipMap {
   }
 
   /// All that admins have ordered, without the entries by which nodes ask each other to confirm.
-  public SortedMap<String, Entry> all() {
-    SortedMap<String, Entry> all = under("");
+  public Map<String, Entry> all() {
+    var all = new HashMap<>(entries);
     all.keySet().removeIf(it -> it.startsWith(REQUEST));
     return all;
   }
