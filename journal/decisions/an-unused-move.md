@@ -39,9 +39,11 @@ So the two homes that stay are verified against the old three, as if nothing had
 | `snapshot_c reboot_b` | 3,704,025 | Holds |
 | `snapshot_d reboot_b` | 4,905,574 | Holds |
 | `read snapshot_a reboot_b` | 22,272,379 | Holds |
+| `forger reboot_b` | 16,579,816 | Holds |
+| `forger reboot_b rebase` | 16,587,828 | Holds |
 | `snapshot_a two_records`, in which two old homes' word is enough | | **Leaves a saved step on one disk** |
 
-We first ran it with `rollback reboot`, which passed 20 million states without finding even the planted fault. A rolled-back disk there knows that it is a copy, so it never took part. Nothing with all four machines rebooting has finished.
+We first ran it with `rollback reboot`, which passed 20 million states without finding even the planted fault. A rolled-back disk there knows that it is a copy, so it never took part. Nothing with all four machines rebooting has finished, and nor has a forger together with a snapshot or a wiped disk.
 
 ## What is left
 

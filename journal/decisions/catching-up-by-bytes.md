@@ -27,6 +27,19 @@ The third also meant that a story which no node can load kept its shard from bei
 
 `RepairQueue` lost its second queue and its estimate of sizes, and the passes lost their handling of damage, which fetching by name now does for both.
 
+## What it gained
+
+`bench catch-up --cores-per-node 1 --scale 0.5 --stories 6000`, one run. The earlier counts are from an earlier run of release 0.3.0.
+
+| Fault | Stories loaded before | Stories loaded now | Seconds now |
+| --- | --: | --: | --: |
+| A restart | 6,200 | 0 | 3.5 |
+| An empty disk | 6,200 | 16 | 4.5 |
+| A blackout | 6,100 | 77 | 6.1 |
+
+**The seconds prove nothing, and the target of 1.5 s is not shown.** The machine's load average was 43 to 52 on 32 cores, and a node took over 4 s just to start.
+The count is of stories loaded for a round, and leaves out those that laptops opened. We did not measure each change by itself. With a prototype, the first alone took an empty disk from 5.3 to 4.3 s, and all four to 1.7.
+
 ## The options
 
 **What to write.** A prototype wrote a fetched log *as saved* if the third home had the same digest. That makes the copier a fourth way to save a step, and it is wrong for a newcomer, whose vote is
@@ -60,6 +73,8 @@ and written at once. It needs the room of its packed bytes, and that one write d
 | --- | --: | --- |
 | `forger wipe` | 1,599,088 | Holds, and can heal |
 | `read forger move may_stall` | 3,354,344 | Holds |
+| `forger move wipe may_stall` | 23,482,214 | Holds |
+| `forger move move_back rebase may_stall` | 31,262,770 | Holds |
 | `forger clone wipe rollback twice may_stall` | 8,251,764 | Holds |
 | `forger reboot wipe rollback may_stall` | 17,437,494 | Holds |
 | `forger cover wipe reboot_b may_stall` | 11,660,441 | Holds |
@@ -74,6 +89,8 @@ and written at once. It needs the room of its packed bytes, and that one write d
 | `forger wipe rollback twice any_third_digest` | 6,308,570 | Holds |
 
 Without the third home it takes two lost disks in turn, or a move, and a forger, to lose a step. That is why random seeds missed it, and why a scripted scene now looks at the disk for the pledge.
+
+A cleared home's two digests were checked only without a move, so the code uses them only once the shard has been seen whole.
 
 The model did not show the other two checks to be needed. Its objections arrive at once, and the danger that we see in a quarantine is an objection that is still on its way. We kept both, and planted bugs guard them.
 

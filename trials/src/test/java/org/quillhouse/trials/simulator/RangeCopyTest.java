@@ -17,6 +17,7 @@ import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeldEdits;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Section;
@@ -226,6 +227,35 @@ class RangeCopyTest {
     assertThat(scene.storiesSent).filteredOn(story.id()::equals).hasSizeGreaterThan(3);
     assertThat(cluster.servers).allMatch(it -> it.node.meter(Meter.STORIES_LOADED) == 0);
     scene.assertDisksMatch();
+  }
+
+  @Test
+  void largeStoriesTakeTurnsAndGiveBackTheirMemoryThoughConnectionsBreak() {
+    var scene = new Scene(1);
+    UncheckedCluster cluster = scene.cluster;
+    Laptop laptop = cluster.laptop("ana", cluster.servers.getFirst(), true);
+    for (String id : STORIES.subList(0, 4)) {
+      OpenStory story = laptop.open(id);
+      story.insert(0, textOf(id, 400_000));
+      cluster.millisUntil(() -> story.unsaved() == 0);
+    }
+    laptop.machine.stop(() -> {});
+    cluster.pass(30_000);
+    cluster.bulkReadMillis = 30;
+
+    Server emptied = scene.wipe();
+    HeapBudget budget = emptied.node.heapBudget();
+    cluster.millisUntil(() -> budget.everLentBytes() > 0);
+    scene.breakConnectionsOf(emptied);
+    cluster.millisUntil(() -> {
+      // Each packs to about 1 MB, and is counted twice.
+      assertThat(budget.countedBytes() - HeapBudget.BASE_BYTES).isLessThan(4 << 20);
+      return emptied.node.meter(Meter.SHARDS_VOUCHED) == SHARDS.count();
+    });
+
+    assertThat(emptied.node.meter(Meter.STORIES_REPAIRED_TOTAL)).isZero();
+    scene.assertDisksMatch();
+    assertThat(budget.countedBytes() - HeapBudget.BASE_BYTES).isLessThan(256 << 10);
   }
 
   @Test
