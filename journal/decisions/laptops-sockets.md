@@ -26,7 +26,7 @@ And with 20,000 files, a third went to connections that had not signed in, so si
 
 - **No socket on the core**, unless there is only one. That deletes the rules that spared a starting core and kept strangers off it.
   A key on an idle node now crosses a thread twice more.
-- **`Outbox`.** A message takes three slots in the turn's arrays. Before, it took a list, its array and a lambda on the core, and for a crowd another lambda on the I/O thread.
+- **`SocketHandoff`.** A message takes three slots in the turn's arrays. Before, it took a list, its array and a lambda on the core, and for a crowd another lambda on the I/O thread.
 - **`FrameReader`** replaces Netty's decoder and our subclass that kept it from holding buffers. A message costs its array and one small object.
   Netty's codec is the oracle in `FrameReaderTest`, on damaged streams too.
 - **A typist's own keys wait for her next acknowledgement**, for at most 250 ms. She needs them only for their receipts and her table of authors.

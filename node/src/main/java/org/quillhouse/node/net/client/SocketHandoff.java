@@ -11,7 +11,7 @@ import org.quillhouse.node.net.TaskHandoff;
 /// for a crowd. A connection's messages keep their order, whatever their [Urgency].
 ///
 /// Called on the core's thread.
-final class Outbox {
+final class SocketHandoff {
   /// When a message is written, unless a later one on its connection takes it along.
   enum Urgency {
     NOW,
@@ -29,7 +29,7 @@ final class Outbox {
 
   /// @param ioLoop runs what is handed over
   /// @param afterEachWrite is called there
-  Outbox(CoreLoop core, Executor ioLoop, Runnable afterEachWrite) {
+  SocketHandoff(CoreLoop core, Executor ioLoop, Runnable afterEachWrite) {
     this.afterEachWrite = afterEachWrite;
     Executor handOver =
         tasks -> {
