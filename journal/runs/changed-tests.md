@@ -1380,3 +1380,17 @@ The first two were read by an engineer who had not written them.
 | `SlowProcessorsTest` keeps a reader on each node for its twenty backlogs | As strict. The limits and seeds are the same, and every node does the full work while it is timed. |
 | `UnawareNodeTest.whatWaitedGoes…` offers 2,000 letters and not four | No second reader. A connection's first kilobyte of waiting offers is no longer counted, and the assertions are the same. |
 | `GuestRelayCostTest` tells a page from rows by its bytes | No second reader. Both now travel as `Forward`, and the limits are the same. |
+
+### Overload, crowds and failover
+
+The first four were read, and not run, by an engineer who had not written them.
+
+| Change | Verdict |
+| --- | --- |
+| `bench saturation` counts a laptop's "busy" notice as an answer | **Looser, and right**, since the target is "saved or told". The times until saved and the count of refusals are unchanged. Light laptops give no such notice, so their keys count as before. Figures from before and after are not comparable. |
+| `PublicPortTest` runs with no I/O thread and with two | As strict. With none, a request must now wait for the core, which is the new design. The test of order gains deferred messages. |
+| `HostileCallersTest` and `PortLimitsTest` give the port no I/O thread, where they gave it one loop | As strict, with the same limits. Neither tests those limits with sockets on other threads. |
+| `FanOutDelayTest` passes a new argument | As strict. |
+| `LaptopStandbyTest` expects one `More` for each of twelve slow keys, where it allowed four to seven | **Looser**, with no second reader. The budget that it tested [is gone](../decisions/failover-states.md). |
+| `LaptopFailsOverTest` expects eight racing dials after 12 s, and not four after 8 s | No second reader. The limit was raised for Chromium, and the rest of the test is the same. |
+| `HostileInputTest` sends a header of 33,000 bytes, and not 20,000 | No second reader. The limit rose from 8 KB to 32 KB. |
