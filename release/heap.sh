@@ -1,4 +1,4 @@
-# Chooses a node's heap and collector. launch.sh sources it. journal/decisions/heap-and-collector.md has the figures.
+# Chooses a node's heap. launch.sh sources it. journal/decisions/heap-and-collector.md has the figures.
 
 # Prints the most nodes that CONFIG puts on one host. All loopback addresses are one host.
 nodes_on_a_host() {
@@ -22,7 +22,8 @@ resident_share() {
 # Adds to `options` those for a node that may keep MEGABYTES resident. With too few, jvm.options stands as it is.
 #
 # The node's own limits are those of a heap of 512 MB, so they are the same on every machine. The memory beyond that is
-# room for garbage. It is not touched in advance, so a node starts at once and an idle one stays small.
+# room for garbage, with which G1 seldom has to mark. It is not touched in advance, so a node starts at once and
+# an idle one stays small.
 choose_heap() {
   local outside=300 roomy=1024 most=1536 own=${QUILLHOUSE_JAVA_OPTS:-}
   local heap=$(($1 - outside > most ? most : $1 - outside))
@@ -43,18 +44,8 @@ choose_heap() {
   options+=("-XX:InitialHeapSize=$kept" "-XX:MinHeapSize=$kept")
   grep -qsE '\[(always|madvise)]' /sys/kernel/mm/transparent_hugepage/enabled && options+=(-XX:+UseTransparentHugePages)
 
-  if [[ $own =~ \+Use[A-Za-z1]+GC || $(nproc 2>/dev/null) == 1 ]]; then
-    # With no processor to spare, a pause every few seconds costs least. So much room makes marking rare.
-    options+=(-XX:NewSize=128m -XX:MaxNewSize=128m)
-  else
-    # No pause of G1's is under 20 ms on a busy node. This collector works beside the keystrokes, at a low priority.
-    # So it starts early, and never makes the core wait for it.
-    options+=(-XX:-UseG1GC -XX:+UseShenandoahGC -XX:ShenandoahGCMode=generational "-XX:MaxNewSize=${heap}m"
-      -XX:GCCardSizeInBytes=512 -XX:+UnlockExperimentalVMOptions
-      -XX:ShenandoahMinFreeThreshold=20 -XX:ShenandoahGenerationalMaxTenuringAge=2)
-    # JDK 25 warns that the option will go, as pacing itself does after it.
-    if grep -qs '^JAVA_VERSION="25' "${JAVA_HOME:-}/release"; then
-      options+=(-XX:-PrintWarnings -XX:-ShenandoahPacing -XX:+PrintWarnings)
-    fi
-  fi
+  # A pause takes 20 ms or more however little it collects, so it should be rare. One thread would take twice as long.
+  local young=256m
+  [[ $(nproc 2>/dev/null) == 1 ]] && young=128m
+  options+=("-XX:NewSize=$young" "-XX:MaxNewSize=$young")
 }

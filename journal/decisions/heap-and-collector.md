@@ -1,6 +1,6 @@
 # The heap and the collector
 
-A node with memory to spare gets a heap of up to 1.5 GB, and with a second processor it collects with generational Shenandoah at a low priority. Its limits
+A node with memory to spare gets a heap of up to 1.5 GB, in huge pages, and keeps G1, with a young generation of 256 MB and almost no marking. Its limits
 stay those of 512 MB, and thirty nodes on one machine keep [the small heap](collector.md).
 
 ## The problem
@@ -28,11 +28,31 @@ Compact object headers were on already, and stay on; they were not timed.
 
 The logs also showed marking that was started by loading classes, so the metaspace now has a threshold of 256 MB.
 
+## But collecting beside the keys costs more
+
+From that table we chose generational Shenandoah, and shipped it for a quarter of an hour ([the patch](heap-and-collector-shenandoah.patch.txt)). **That was a wrong guess.**
+On a quiet machine of 32 cores, each triple of one cluster then had another collector, all with 1,500 MB and the concurrent threads at nice 19. The load was
+`election --case desks --desks 5 --nodes 9 --cores-per-node 2`, for 70 s after 35 s of warm-up, on a trial of [the beat](the-beat.md) without the day's other changes.
+The figures are the nodes' own histograms, in two runs. The generator was 2.4 and 2.6 ms late.
+
+| Collector | Its CPU, % of a core | Paused, % | Longest pause, ms | Saves over 20 ms, % | Over 50 ms, % | Waits for the core over 20 ms, % |
+| --- | --: | --: | --: | --: | --: | --: |
+| **G1, 256 MB young** | 2, 2 | 1.2, 1.2 | 49, 50 | 21, 31 | 2.4, 3.8 | 0.11, 0.26 |
+| Generational Shenandoah | 10, 11 | 0.14, 0.15 | 14, 13 | 45, 51 | 9.3, 11 | 0.93, 1.2 |
+| ZGC | 8, 8 | 0.18, 0.18 | 12, 13 | 61, 55 | 15, 13 | 1.6, 1.4 |
+
+The nodes were about 80% full, so a concurrent cycle had no idle time to work in. Each collector was always on the same triple, and the triples wait for each other's hot stories.
+The whole cluster's saved p99 was 217 and 226 ms. A third run, and three of another set (no collection at all; Shenandoah at the usual priority; and without generations), passed
+their time limit and gave no figures. We do not know why.
+
+**G1 alone will not give a p99 of 25 ms**, since a node is still paused 1.2% of the time. That needs less garbage, or idle processors and then another trial of Shenandoah.
+Search took 0.26 to 0.30 of a core on each node, for one list a second.
+
 ## The limits do not grow with it
 
-A dozen limits are parts of the heap, and nodes should agree on them. A concurrent collector also needs free room, which the heap budget would have given away.
+A dozen limits are parts of the heap, and nodes should agree on them. And room that the heap budget gave away would bring the marking back.
 So the room that the launcher adds is only for garbage. An operator's own `-Xmx` all counts, as before.
 
-The heap is not touched in advance. A node that had just started was 291 MB resident, and one whose heap was all touched about 1,780.
+The heap is not touched in advance. A node that had just started was 275 MB resident, and one whose heap was all touched 1,770 to 1,900.
 
-One processor keeps G1. In an earlier trial Shenandoah took a full one-core node's seen p99 from 192 ms to 583, and such a node has no idle time to collect in.
+One processor gets a young generation of 128 MB, since one thread collects it. That size was not compared with others.

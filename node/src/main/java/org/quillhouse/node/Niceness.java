@@ -30,7 +30,7 @@ final class Niceness {
   /// How the names begin of the threads that others start, whenever they need them. The quick
   /// compiler is not among them: it takes little, and a cold node is many times slower without it.
   private static final List<String> BACKGROUND =
-      List.of("C2 CompilerThre", "rocksdb:low", "search-", "G1 Conc", "Shenandoah GC T");
+      List.of("C2 CompilerThre", "rocksdb:low", "search-", "G1 Conc");
 
   private static final int WATCH_MILLIS = 1_000;
   private static final Path THREADS = Path.of("/proc/self/task");

@@ -43,9 +43,8 @@ final class AotTraining implements Callable<Integer> {
     // In the temporary folder, because JVM options are split at spaces, and the repository's path
     // may have some.
     Path recording = Path.of(System.getProperty("java.io.tmpdir"), UUID.randomUUID() + ".aot");
-    // Only G1, which a small heap has, can write the cache's objects. Shenandoah reads them.
     List<String> recordingWrapper =
-        List.of("env", "QUILLHOUSE_JAVA_OPTS=-Xmx512m -XX:AOTCacheOutput=" + recording);
+        List.of("env", "QUILLHOUSE_JAVA_OPTS=-XX:AOTCacheOutput=" + recording);
     var options =
         LocalCluster.of(4)
             .tls()

@@ -26,7 +26,7 @@ public final class DeskBench extends ClusterBenchmark {
     latencies.addAgainst(measurements, "hot story: ", true, hot);
     latencies.addAgainst(measurements, "other stories: ", false, hot);
     measurements.atMost("refusals", "", latencies.refusals(), 0.0);
-    latencies.addCosts(measurements, "", 512.0);
+    latencies.addCosts(measurements, "", 2_048.0);
     if (areReal) {
       measurements.holdTo("CPU, all nodes", 6);
     }

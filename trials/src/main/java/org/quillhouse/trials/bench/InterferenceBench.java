@@ -109,7 +109,7 @@ public final class InterferenceBench extends ClusterBenchmark {
       measurements.add(label + ": saved worst", "ms", saves.worst());
       measurements.add(label + ": the chore, median", "ms", jobTimes.median());
       measurements.add(label + ": the node's CPU", "cores", load.cores());
-      measurements.atMost(label + ": the node's memory", "MB", load.residentMegabytes(), 512.0);
+      measurements.atMost(label + ": the node's memory", "MB", load.residentMegabytes(), 2_048.0);
     }
 
     private void type(long began, long end) {

@@ -51,7 +51,7 @@ public final class OverloadBench extends ClusterBenchmark {
           "retryable refusals", "", latencies.retryableRefusals() + robot.retryable.get());
       measurements.atMost(
           "other refusals", "", latencies.otherRefusals() + robot.permanent.get(), 0.0);
-      latencies.addCosts(measurements, "", 512.0);
+      latencies.addCosts(measurements, "", 2_048.0);
     }
   }
 

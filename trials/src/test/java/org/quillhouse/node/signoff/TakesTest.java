@@ -1,7 +1,5 @@
 package org.quillhouse.node.signoff;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.node.signoff.FakeWire.EMBARGO;
 import static org.quillhouse.node.signoff.item.SignOffKind.CORRECTION;
@@ -13,6 +11,8 @@ import static org.quillhouse.node.signoff.item.SignOffKind.UPDATE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.trials.cluster.Launcher;
 
-/// The heap and the collector that `release/heap.sh` chooses.
+/// The heap that `release/heap.sh` chooses.
 final class HeapChoiceTest {
   @TempDir Path dir;
 
@@ -31,22 +31,22 @@ final class HeapChoiceTest {
   }
 
   @Test
-  void aNodeWithMemoryAndProcessorsToSpareCollectsBesideItsKeys() {
+  void spareMemoryIsRoomForGarbageAndLeavesTheLimitsAsTheyAre() {
     assertThat(optionsFor(2, 20_000, ""))
-        .contains("-Xmx1536m", "-XX:+UseShenandoahGC", "-Dquillhouse.budgetMegabytes=512");
+        .contains("-Xmx1536m", "-XX:MaxNewSize=256m", "-Dquillhouse.budgetMegabytes=512");
+    assertThat(optionsFor(2, 1_400, "")).contains("-Xmx1100m");
   }
 
   @Test
-  void aNodeWithOneProcessorKeepsG1() {
-    assertThat(optionsFor(1, 20_000, "")).contains("-Xmx1536m").doesNotContain("Shenandoah");
+  void aNodeWithOneProcessorHasASmallerYoungGeneration() {
+    assertThat(optionsFor(1, 20_000, "")).contains("-Xmx1536m", "-XX:MaxNewSize=128m");
   }
 
   @Test
-  void anOperatorsHeapAndCollectorAreLeftAlone() {
+  void anOperatorsHeapIsLeftAloneAndAllCountsForTheLimits() {
     assertThat(optionsFor(2, 20_000, "-Xmx4g -Xmx200m")).isEmpty();
-    assertThat(optionsFor(2, 20_000, "-XX:+UseSerialGC")).doesNotContain("Shenandoah");
     assertThat(optionsFor(2, 600, "-Xmx4g"))
-        .contains("-XX:+UseShenandoahGC")
+        .contains("-XX:MaxNewSize=256m")
         .doesNotContain("-Xmx", "budgetMegabytes");
   }
 

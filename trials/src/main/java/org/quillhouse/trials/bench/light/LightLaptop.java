@@ -62,6 +62,10 @@ public final class LightLaptop {
       listener.onRefused(story.id(), retryable, reason);
     }
 
+    void onDelayed() {
+      listener.onDelayed(story.id(), "the desk is busy");
+    }
+
     void subscribe() {
       unsubscribe();
       if (connection != null) {

@@ -24,6 +24,8 @@ import org.quillhouse.text.history.Version;
 final class LightSubscription implements NodeConnection.Stream {
   private static final int MAX_OFFERS = 2;
   private static final int MAX_REFUSALS = 10;
+  private static final int NOTICEABLE_GAP_MILLIS = 500;
+  private static final int REMINDER_MILLIS = 1_000;
   private static final long ELSEWHERE_MILLIS = 1_500;
 
   /// Standalone batches decode alike, whichever node sent them.
@@ -53,6 +55,7 @@ final class LightSubscription implements NodeConnection.Stream {
   private int refusals;
   private long offerFromMillis;
   private long offeredAtMillis = Long.MIN_VALUE / 2;
+  private long toldBusyAtMillis = Long.MIN_VALUE / 2;
   private long progressAtMillis;
   private long catchUpAtMillis;
   private long elsewhereUntilMillis;
@@ -79,6 +82,7 @@ final class LightSubscription implements NodeConnection.Stream {
   void offer() {
     connection.failover().onKeys();
     offeredKeys = Math.max(offeredKeys, acknowledgedKeys);
+    tellIfBusy();
     if (offeredKeys == story.typedKeys()
         || offerFromMillis == NEVER
         || inFlight.size() == MAX_OFFERS) {
@@ -99,6 +103,21 @@ final class LightSubscription implements NodeConnection.Stream {
     offeredAtMillis = now;
     inFlight.add(new Offer(offeredKeys, bytes, now));
     connection.failover().reviewAfterTimeout(now);
+  }
+
+  /// The product also looks on a timer, so it may tell sooner than this.
+  private void tellIfBusy() {
+    int gapMillis = connection.offerGapMillis();
+    if (gapMillis == 0 || acknowledgedKeys == story.typedKeys()) {
+      return;
+    }
+    long now = clock.nowMillis();
+    long lateMillis = inFlight.isEmpty() ? 0 : now - inFlight.getFirst().sentAtMillis();
+    if (Math.max(gapMillis, lateMillis) >= NOTICEABLE_GAP_MILLIS
+        && now - toldBusyAtMillis >= REMINDER_MILLIS) {
+      toldBusyAtMillis = now;
+      use.onDelayed();
+    }
   }
 
   void end() {
