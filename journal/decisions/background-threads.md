@@ -1,6 +1,6 @@
 # Background threads give way by default
 
-ZooKeeper, Helix, search, compactions, the collector's concurrent work and the optimising compiler now always run at nice 10. A rebuild of the search
+ZooKeeper, Helix, search, compactions, and the collector's marking now always run at nice 10, and the optimising compiler at 3. A rebuild of the search
 index takes half of one core while the node is loaded, where it took up to eight.
 
 ## The problem
@@ -17,10 +17,18 @@ The option also missed the threads that answer lists and searches, which took 0.
 | Nice 10, inherited from the thread that starts the work | It misses threads that the JVM, RocksDB or a request starts later |
 | **That, and a look at the threads' names each second** | One list covers them all |
 
-The quick compiler keeps its priority, since a cold node is far slower without it. The optimising one no longer has a lower priority still
-while a node catches up: that needed the right to raise it again, and it now has nice 10 from the first second.
+The quick compiler keeps its priority, since a cold node is far slower without it. The optimising one is held at 10 for a node's first 20 s, where it can be raised again.
+
+## Two mistakes
+
+We first gave the optimising compiler nice 10 for good. Then `bench saturation --holds 500 --times 1,4` ran with three cold nodes on one core of a busy machine, and no AOT cache.
+19 probes of `/ready` failed at the usual load, and four times that had not been worked off when we ended the run. Release 0.3.0, beside it and with its cache, passed both.
+The scheduler's statistics showed two causes:
+
+- Each compiler had run for 8 s and waited for 275. The core stayed on slow code, which kept the processor full, which starved the compiler.
+- One node's carrier of virtual threads had nice 10, inherited from the thread that first needed it. HTTP requests ran there, holds and kills among them. All carriers now start with the node.
 
 ## What it costs
 
-On a machine that other programs fill, those threads get a tenth of a processor each, so a node joins Helix and compiles its code later.
-A thread that one of them happens to start, such as a carrier of virtual threads, inherits the low priority until it ends.
+On a machine that other programs fill, those threads get a tenth of a processor each, so a node joins Helix later.
+A thread that one of them happens to start, such as one of the HTTP client's, inherits the low priority until it ends.

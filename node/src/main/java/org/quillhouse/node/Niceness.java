@@ -27,10 +27,18 @@ final class Niceness {
   /// idle one. With less, it would keep for too long a lock that the core needs.
   static final int LOWER_BY = 10;
 
-  /// How the names begin of the threads that others start, whenever they need them. The quick
-  /// compiler is not among them: it takes little, and a cold node is many times slower without it.
-  private static final List<String> BACKGROUND =
-      List.of("C2 CompilerThre", "rocksdb:low", "search-", "G1 Conc");
+  /// A third of a full processor. Until this compiler has done its work the core is several times
+  /// slower, so with a tenth an overloaded node would stay overloaded. The quick compiler takes
+  /// little, and keeps its priority.
+  static final int COMPILER_LOWER_BY = 3;
+
+  /// A node that catches up needs the processors now, and the compiler's gain comes later.
+  private static final int COMPILER_HELD_MILLIS = 20_000;
+
+  private static final String OPTIMISING_COMPILER = "C2 CompilerThre";
+
+  /// How the names begin of the threads that others start, whenever they need them.
+  private static final List<String> BACKGROUND = List.of("rocksdb:low", "search-", "G1 Conc");
 
   private static final int WATCH_MILLIS = 1_000;
   private static final Path THREADS = Path.of("/proc/self/task");
@@ -57,8 +65,10 @@ final class Niceness {
         .daemon()
         .start(() -> {
           try {
-            while (Files.isDirectory(THREADS)) {
-              lowerBackgroundThreads();
+            // Root may raise a priority again, and so may the systemd unit.
+            boolean mayRaise = lower(CALLING_THREAD, 1) && lower(CALLING_THREAD, 0);
+            for (long millis = 0; Files.isDirectory(THREADS); millis += WATCH_MILLIS) {
+              lowerBackgroundThreads(mayRaise && millis < COMPILER_HELD_MILLIS);
               Thread.sleep(WATCH_MILLIS);
             }
           } catch (InterruptedException _) {
@@ -73,18 +83,20 @@ final class Niceness {
         .name("background")
         .daemon()
         .start(() -> {
-          if (Files.isDirectory(THREADS)) {
-            lower(CALLING_THREAD);
-          }
+          lower(CALLING_THREAD, LOWER_BY);
           starter.run();
         });
   }
 
-  static void lowerBackgroundThreads() {
+  static void lowerBackgroundThreads(boolean holdsCompilerBack) {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
       for (Path thread : threads) {
-        if (isBackground(thread)) {
-          lower(Integer.parseInt(thread.getFileName().toString()));
+        String name = nameOf(thread);
+        int id = Integer.parseInt(thread.getFileName().toString());
+        if (name.startsWith(OPTIMISING_COMPILER)) {
+          lower(id, holdsCompilerBack ? LOWER_BY : COMPILER_LOWER_BY);
+        } else if (BACKGROUND.stream().anyMatch(name::startsWith)) {
+          lower(id, LOWER_BY);
         }
       }
     } catch (IOException e) {
@@ -99,21 +111,23 @@ final class Niceness {
     return Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[17]);
   }
 
-  private static boolean isBackground(Path thread) {
+  private static String nameOf(Path thread) {
     try {
-      return BACKGROUND.stream().anyMatch(Files.readString(thread.resolve("comm"))::startsWith);
+      return Files.readString(thread.resolve("comm"));
     } catch (IOException _) {
       // The thread has just ended.
-      return false;
+      return "";
     }
   }
 
-  private static void lower(int threadId) {
+  /// Sets the thread's nice value to so much above the process's, and says whether it could.
+  private static boolean lower(int threadId, int by) {
     try {
-      int nice = niceOf(Path.of("/proc/self")) + LOWER_BY;
-      var _ = (int) Libc.SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, nice);
+      int nice = niceOf(Path.of("/proc/self")) + by;
+      return (int) Libc.SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, nice) == 0;
     } catch (Throwable e) {
       LOG.debug("Background work keeps its priority", e);
+      return false;
     }
   }
 }

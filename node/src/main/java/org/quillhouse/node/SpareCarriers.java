@@ -26,6 +26,7 @@ final class SpareCarriers {
 
   private static void watch() {
     try {
+      startAll();
       while (true) {
         Thread.sleep(PATIENCE_MILLIS);
         var ran = new CountDownLatch(1);
@@ -36,6 +37,24 @@ final class SpareCarriers {
       }
     } catch (InterruptedException _) {
       // The watch is over.
+    }
+  }
+
+  /// A carrier inherits the priority of the thread that first needs it. If that were search's or
+  /// Helix's, holds and kills would have a low one. So all start now, and the watch keeps them.
+  private static void startAll() {
+    int carriers =
+        ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class).getParallelism();
+    var begun = new CountDownLatch(carriers);
+    long endNanos = System.nanoTime() + MILLISECONDS.toNanos(PATIENCE_MILLIS);
+    for (int i = 0; i < carriers; i++) {
+      Thread.startVirtualThread(() -> {
+        begun.countDown();
+        // Waiting in any other way would give the carrier up.
+        while (begun.getCount() > 0 && System.nanoTime() - endNanos < 0) {
+          Thread.onSpinWait();
+        }
+      });
     }
   }
 

@@ -24,10 +24,10 @@ final class NicenessTest {
         assertThat(niceOf(thread)).isEqualTo(usual);
       }
 
-      Niceness.lowerBackgroundThreads();
-      Niceness.lowerBackgroundThreads();
+      Niceness.lowerBackgroundThreads(/* holdsCompilerBack= */ false);
+      Niceness.lowerBackgroundThreads(/* holdsCompilerBack= */ false);
 
-      assertThat(niceOf(compiler)).isEqualTo(lowered(usual));
+      assertThat(niceOf(compiler)).isEqualTo(Math.min(19, usual + Niceness.COMPILER_LOWER_BY));
       assertThat(niceOf(lists)).isEqualTo(lowered(usual));
       assertThat(niceOf(core)).isEqualTo(usual);
       assertThat(niceOf(disk)).isEqualTo(usual);
