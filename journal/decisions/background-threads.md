@@ -22,7 +22,7 @@ The quick compiler keeps its priority, since a cold node is far slower without i
 ## Two mistakes
 
 We first gave the optimising compiler nice 10 for good. Then `bench saturation --holds 500 --times 1,4` ran with three cold nodes on one core of a busy machine, and no AOT cache.
-19 probes of `/ready` failed at the usual load, and four times that had not been worked off when we ended the run. Release 0.3.0, beside it and with its cache, passed both.
+19 probes of `/ready` failed at the usual load, and at four times that it saved half as many keys as were typed, with a p99 of 119 s. Release 0.3.0, beside it and with its cache, passed both.
 The scheduler's statistics showed two causes:
 
 - Each compiler had run for 8 s and waited for 275. The core stayed on slow code, which kept the processor full, which starved the compiler.

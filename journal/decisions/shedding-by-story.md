@@ -23,7 +23,7 @@ last turn had taken, up to 100 ms. But an offer causes about five times its own 
 An earlier trial of a shorter slice of time showed no gain. We bound the count, since an offer's own handling is cheap, and says little about what follows.
 A starved node, whose other work takes 50 ms a turn, still takes 2,500 messages a second.
 
-A node used to call itself busy when its core wanted 60% of a processor. It now does so for 3 s after a queue has stood for 100 ms.
+A node also calls itself busy, which holds no key back, for 3 s after a queue has stood for 100 ms or [its thread was nearly full](the-beat.md#a-full-thread).
 
 ## The benchmark
 

@@ -1,6 +1,6 @@
 # A fixed beat
 
-A loaded node spaces its turns, commits and batches by a beat that depends only on the keys that pass through it. This replaces
+A loaded node spaces its turns, commits and batches by a beat that follows the keys that pass through it, and that spare CPU never shortens. This replaces
 `BatchDelay`, the controller that [shortened batches while the core had time to spare](busy-batching.md), and its reading of the scheduler's statistics.
 
 ## The problem
@@ -22,6 +22,12 @@ The bucket was not built. The beat counts the edits that a node saves, and not o
 It counts at most ten edits for each offer, so that a backlog or a repair starts none.
 
 A task that the end of an fsync scheduled used to cancel the rest between turns. Now only work that a turn itself left over does.
+
+## A full thread
+
+We first ignored the CPU altogether. On three cold nodes that shared one core, `bench saturation` then collapsed at four times its load, and 72% of the laptops moved.
+[Two mistakes of priority](background-threads.md) were in that run too. But it is the failure that [the first shedder](saturation.md) met: at the knee the core is full and no queue stands, so no node says that it is busy.
+So a loaded node whose turns take over 60% of the time calls itself busy, as before. Over 90% its beat is 40 ms, until they take under 60%. The loop's own timing of turns tells it, on any system.
 
 ## What it costs
 

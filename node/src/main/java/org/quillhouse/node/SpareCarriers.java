@@ -21,12 +21,12 @@ final class SpareCarriers {
 
   /// Watches until the thread that it returns is interrupted.
   static Thread start() {
+    startAll();
     return Thread.ofPlatform().daemon().name("spare-carriers").start(SpareCarriers::watch);
   }
 
   private static void watch() {
     try {
-      startAll();
       while (true) {
         Thread.sleep(PATIENCE_MILLIS);
         var ran = new CountDownLatch(1);
@@ -43,8 +43,7 @@ final class SpareCarriers {
   /// A carrier inherits the priority of the thread that first needs it. If that were search's or
   /// Helix's, holds and kills would have a low one. So all start now, and the watch keeps them.
   private static void startAll() {
-    int carriers =
-        ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class).getParallelism();
+    int carriers = Integer.getInteger("jdk.virtualThreadScheduler.parallelism", 1);
     var begun = new CountDownLatch(carriers);
     long endNanos = System.nanoTime() + MILLISECONDS.toNanos(PATIENCE_MILLIS);
     for (int i = 0; i < carriers; i++) {

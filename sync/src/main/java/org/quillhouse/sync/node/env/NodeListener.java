@@ -5,6 +5,11 @@ public interface NodeListener {
   /// An edit from one of this node's laptops took this long from its arrival to being saved.
   void onSaved(long waitedMillis);
 
+  /// How long the node's thread has been at work so far, which the node cannot see itself.
+  default long busyMillis() {
+    return 0;
+  }
+
   /// The node's beat now leaves at least this long between the starts of two turns of its loop.
   default void onBeat(long turnNanos) {}
 

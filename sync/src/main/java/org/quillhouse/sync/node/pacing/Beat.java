@@ -5,8 +5,9 @@ package org.quillhouse.sync.node.pacing;
 /// story's readers get one batch, the disk four commits, and the core's loop eight turns.
 ///
 /// The beat is 1 ms for each 1,000 keystrokes a second that pass through the node, from 4 to 24 ms.
-/// A lightly loaded node has none. It follows the load alone, so spare CPU never shortens it, and
-/// is left for the collector and for a failed node's laptops. For the node's thread.
+/// A lightly loaded node has none. Spare CPU never shortens it, and is left for the collector and
+/// for a failed node's laptops. A thread that is full all the same, as on a slow or crowded
+/// machine, gets a beat of 40 ms until it has room again. For the node's thread.
 public final class Beat {
   private static final int KEYS_A_SECOND_PER_MILLI = 1_000;
   private static final int LEAST_MILLIS = 4;
@@ -19,8 +20,18 @@ public final class Beat {
   /// A backlog or a repair saves many edits for few offers, and a beat would only slow it.
   private static final int MOST_KEYS_PER_OFFER = 10;
 
-  private final RecentRate edits = new RecentRate();
-  private final RecentRate offers = new RecentRate();
+  private static final int FULL_MILLIS = 40;
+  private static final int FULL_FROM_PERCENT = 90;
+  private static final int FULL_UNTIL_PERCENT = 60;
+  private static final int BUSY_FROM_PERCENT = 60;
+  private static final int BUSY_UNTIL_PERCENT = 25;
+
+  // So long that neither a stall nor the burst after it counts for much.
+  private final RecentRate edits = new RecentRate(2_000);
+  private final RecentRate offers = new RecentRate(2_000);
+  private final RecentRate workMillis = new RecentRate(400);
+  private boolean isFull;
+  private boolean isBusy;
   private int millis;
 
   /// Its length, or 0 if there is none.
@@ -38,19 +49,32 @@ public final class Beat {
     return millis * 1_000_000L / TURNS;
   }
 
+  /// Whether the node is near its limit, where no queue need stand. Laptops must not take its
+  /// slowness for a fault, since their pings and moves would add to its load.
+  boolean isBusy() {
+    return isBusy;
+  }
+
   double offersASecond() {
     return offers.perSecond();
   }
 
   /// @param editsTotal all that the node has saved, as a home or as a guest
   /// @param offersTotal all that its own laptops have offered
-  void tick(long nowMillis, long editsTotal, long offersTotal) {
+  /// @param busyMillisTotal all the time that its thread has been at work
+  void tick(long nowMillis, long editsTotal, long offersTotal, long busyMillisTotal) {
     edits.sample(nowMillis, editsTotal);
     offers.sample(nowMillis, offersTotal);
-    double keys = Math.min(edits.perSecond(), MOST_KEYS_PER_OFFER * offers.perSecond());
-    millis =
-        keys < (millis == 0 ? FROM_KEYS_A_SECOND : UNTIL_KEYS_A_SECOND)
-            ? 0
-            : Math.clamp(Math.round(keys / KEYS_A_SECOND_PER_MILLI), LEAST_MILLIS, MOST_MILLIS);
+    workMillis.sample(nowMillis, busyMillisTotal);
+    // Offers count too, since a node that has fallen behind saves few.
+    double keys =
+        Math.clamp(
+            edits.perSecond(), 2 * offers.perSecond(), MOST_KEYS_PER_OFFER * offers.perSecond());
+    boolean isLoaded = keys >= (millis == 0 ? FROM_KEYS_A_SECOND : UNTIL_KEYS_A_SECOND);
+    double percent = workMillis.perSecond() / 10;
+    isFull = isLoaded && percent > (isFull ? FULL_UNTIL_PERCENT : FULL_FROM_PERCENT);
+    isBusy = isLoaded && percent > (isBusy ? BUSY_UNTIL_PERCENT : BUSY_FROM_PERCENT);
+    int forKeys = Math.clamp(Math.round(keys / KEYS_A_SECOND_PER_MILLI), LEAST_MILLIS, MOST_MILLIS);
+    millis = isFull ? FULL_MILLIS : isLoaded ? forKeys : 0;
   }
 }

@@ -103,6 +103,11 @@ public final class LoadShedder {
     sampledSinceTick = true;
   }
 
+  /// The node is busy, whether or not a queue stands.
+  void onNearTheLimit(long nowMillis) {
+    busyUntilMillis = nowMillis + BUSY_FOR_MILLIS;
+  }
+
   /// A node that is sent nothing gets no samples, and has no queue.
   void tick(long nowMillis, double offersASecond) {
     hasFewOffers = offersASecond < FEW_OFFERS_A_SECOND;

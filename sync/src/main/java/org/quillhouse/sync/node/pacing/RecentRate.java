@@ -1,13 +1,16 @@
 package org.quillhouse.sync.node.pacing;
 
-/// How fast a counter has grown in about the last two seconds. That is long enough for neither a
-/// stall nor the burst after it to count for much.
+/// How fast a counter has lately grown.
 final class RecentRate {
-  private static final double MEMORY_MILLIS = 2_000;
-
+  private final double memoryMillis;
   private double perSecond;
   private long total;
   private long sampledAtMillis;
+
+  /// @param memoryMillis about how far back it looks
+  RecentRate(int memoryMillis) {
+    this.memoryMillis = memoryMillis;
+  }
 
   double perSecond() {
     return perSecond;
@@ -15,7 +18,7 @@ final class RecentRate {
 
   void sample(long nowMillis, long latestTotal) {
     double added = 1_000.0 * (latestTotal - total);
-    perSecond = (perSecond * MEMORY_MILLIS + added) / (MEMORY_MILLIS + nowMillis - sampledAtMillis);
+    perSecond = (perSecond * memoryMillis + added) / (memoryMillis + nowMillis - sampledAtMillis);
     total = latestTotal;
     sampledAtMillis = nowMillis;
   }

@@ -9,6 +9,8 @@ class BeatTest {
   private long nowMillis;
   private long edits;
   private long offers;
+  private long busyMillis;
+  private int busyPercent;
 
   @Test
   void aLightlyLoadedNodeWaitsForNothing() {
@@ -50,12 +52,54 @@ class BeatTest {
     assertThat(beat.millis()).isBetween(8, 9);
   }
 
+  @Test
+  void aFullThreadLengthensTheBeatAndAnIdleOneDoesNotShortenIt() {
+    busyPercent = 10;
+    load(15_000, 8_000, 2_000);
+    assertThat(beat.millis()).isEqualTo(8);
+
+    busyPercent = 100;
+    load(1_500, 8_000, 2_000);
+    assertThat(beat.millis()).isEqualTo(40);
+
+    busyPercent = 40;
+    load(2_000, 8_000, 2_000);
+    assertThat(beat.millis()).isEqualTo(8);
+  }
+
+  @Test
+  void aThreadThatIsFullOfLargeUploadsGetsNoBeat() {
+    busyPercent = 100;
+    load(10_000, 300, 300);
+
+    assertThat(beat.millis()).isZero();
+    assertThat(beat.isBusy()).isFalse();
+  }
+
+  @Test
+  void neitherTheSavingNorMergedOffersEndBeingBusy() {
+    busyPercent = 30;
+    load(5_000, 1_800, 600);
+    assertThat(beat.isBusy()).isFalse();
+
+    busyPercent = 70;
+    load(2_000, 1_800, 600);
+    busyPercent = 40;
+    load(10_000, 900, 300);
+    assertThat(beat.isBusy()).isTrue();
+
+    busyPercent = 10;
+    load(2_000, 900, 300);
+    assertThat(beat.isBusy()).isFalse();
+  }
+
   private void load(int millis, int editsASecond, int offersASecond) {
     for (int passed = 0; passed < millis; passed += 100) {
       nowMillis += 100;
       edits += editsASecond / 10;
       offers += offersASecond / 10;
-      beat.tick(nowMillis, edits, offers);
+      busyMillis += busyPercent;
+      beat.tick(nowMillis, edits, offers, busyMillis);
     }
   }
 }
