@@ -12,13 +12,16 @@ export function offerKnownNames(input: HTMLInputElement, field: string): void {
   if (!kind) return;
   const id = `known-${kind}`;
   input.setAttribute("list", id);
+  // Made with the page, or the box would change its role for a screen reader once it had the focus.
+  queueMicrotask(() => listWith(id));
   input.addEventListener("focus", async () => {
     const names = (await knownNames())[kind];
-    if (!names) return;
-    const list =
-      document.getElementById(id) ?? document.body.appendChild(element("datalist", { id }));
-    list.replaceChildren(...names.map((value) => element("option", { value })));
+    if (names) listWith(id).replaceChildren(...names.map((value) => element("option", { value })));
   });
+}
+
+function listWith(id: string): HTMLElement {
+  return document.getElementById(id) ?? document.body.appendChild(element("datalist", { id }));
 }
 
 function knownNames(): Promise<Record<string, string[]>> {

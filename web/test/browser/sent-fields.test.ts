@@ -5,7 +5,8 @@ import { apartWith, openSignOff, replace, twoWith } from "./support/two-writers"
 
 async function route(tab: Tab, label: string, value: string): Promise<void> {
   await tab.button(/^Desk:/).click();
-  await tab.page.getByRole("textbox", { name: label }).fill(value);
+  const role = label === "Language" ? "textbox" : "combobox";
+  await tab.page.getByRole(role, { name: label }).fill(value);
   await tab.button("Close").click();
 }
 

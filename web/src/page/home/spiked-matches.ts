@@ -18,18 +18,20 @@ export class SpikedMatches {
     this.#unasked = query?.words && !query.state ? query : undefined;
   }
 
-  /** The button, which stays hidden unless there are some. They are counted once for each query. */
+  /** The button, which stays hidden unless there are some. It asks until it has a clear answer. */
   offer(): HTMLElement {
-    if (this.#unasked) {
-      askForList({ ...this.#unasked, state: "spiked", limit: 1 }, this.#round.signal).then(
-        ({ count }) => {
-          say(this.#button, `Show ${count} spiked`);
-          this.#button.hidden = !count;
-        },
-        () => {},
-      );
-    }
+    const [query, { signal }] = [this.#unasked, this.#round];
     this.#unasked = undefined;
+    if (!query) return this.#button;
+    const askAgain = () => {
+      if (!signal.aborted) this.#unasked = query;
+    };
+    askForList({ ...query, state: "spiked", limit: 1 }, signal).then((listing) => {
+      // A list by what has gone out has no count.
+      say(this.#button, listing.count ? `Show ${listing.count} spiked` : "Show spiked");
+      this.#button.hidden = listing.stories.length === 0;
+      if (listing.partial) askAgain();
+    }, askAgain);
     return this.#button;
   }
 }
