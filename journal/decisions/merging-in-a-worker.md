@@ -80,6 +80,16 @@ The layout alone, in Node.js: milliseconds of processor, in two runs of each, ma
 
 The small opening may have become slower. Two later runs of the arrays took 655 and 486 ms, so this noise cannot tell.
 
+The real page, with a story of 109,000 characters and nobody else typing, at ten keys a second. Two runs of each, made alternately, while the whole suite ran.
+
+| | Release 0.3.0 | Now |
+| --- | --: | --: |
+| Opens, ms | 1,413, 1,578 | 1,311, 1,563 |
+| The page's thread, ms of processor for each key | 31.7, 27.2 | 28.9, 27.6 |
+
+So neither is seen to be slower. `bench browser --scale 0.3 --nodes 3` ran on real nodes and ended with the cluster's text. At a load average of 136, fifteen backlogs of 12,000 edits were saved in 2.2 s and shown in 10.5 s, and the worst key took 1.6 s.
+No quiet machine has run it yet.
+
 ## Wrong guesses
 
 - **That the blind spots could simply be copied.** A scratch list of `Concurrency` grew only as new authors came, so a copy's was too short, and the page opened a card that no other replica had. The property test of cards found it before it landed.

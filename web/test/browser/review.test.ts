@@ -239,13 +239,13 @@ test("after a step that was slow, the review leaves the page four times as long 
   await ana.paste("The jury is out");
   await ben.shows("The jury is out");
   const steps = await ana.page.evaluateHandle(() => {
-    const { slice } = Array.prototype;
+    const { set } = Map.prototype;
     const now = performance.now.bind(performance);
     const millis: number[] = [];
     let isInStep = false;
-    // A round begins by taking the spans that have arrived. The first seems to take 0.6 s.
-    Array.prototype.slice = function (this: { arrival?: number }[], ...range) {
-      if (this[0]?.arrival !== undefined && !isInStep) {
+    // A round begins by noting, under its author, the last step of a span that has arrived. The first seems to take 0.6 s.
+    Map.prototype.set = function (key, value) {
+      if (value?.burst !== undefined && value.author === key && !isInStep) {
         performance.now = () => now() + 600;
         millis.push(now());
         isInStep = true;
@@ -253,7 +253,7 @@ test("after a step that was slow, the review leaves the page four times as long 
           isInStep = false;
         });
       }
-      return slice.apply(this, range);
+      return set.call(this, key, value);
     };
     return millis;
   });

@@ -110,6 +110,8 @@ test("40,000 offline edits merge in slices with a long story, and a reload keeps
   await saved({ story: ben });
   const slices: number[] = [];
   const progress: number[] = [];
+  // As the editor does. Otherwise a second bulk merge gives each of its thousands of changes.
+  ben.joinChangesOutside(() => []);
   ben.onChange((changes) => slices.push(changes.length));
   ana.story.onStatus(() => progress.push(ana.story.progress ?? 1));
 
