@@ -58,3 +58,5 @@ Six nodes with TLS had 2,276 stories and a follower, while six laptops typed ten
 | `purge` of its second with one node paused, which exited with 1; and again | 27.0; 10.6 | 232; 397 |
 
 No save was refused. Afterwards `StoredWords` found nothing on any disk, in the follower's folder or in `archivings`. Nothing larger was timed, so what compacting a year's store costs the saves is not known.
+
+`PurgeTest` failed once on full processors. It ran `status` in a way that threw at the first exit status of 1, instead of waiting for the refilled node. It now waits for 0.

@@ -1,6 +1,7 @@
 package org.quillhouse.trials.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
 import java.io.IOException;
@@ -145,8 +146,9 @@ final class PurgeTest {
         assertThat(grep(NAME, followed).status()).isEqualTo(1);
         assertThat(grep("gave evidence", followed).stdout()).isEqualTo(successor + "\n");
         eventually(() ->
-            assertThat(Launcher.run("status", "--dir=" + site.dir()).orThrow())
-                .contains("All 16 shards have three copies"));
+            assertThat(Launcher.run("status", "--dir=" + site.dir()))
+                .matches(it ->
+                    it.status() == 0 && it.stdout().contains("All 16 shards have three copies")));
 
         assertThat(idsIn(new ApiUser(site, n2, buyer.token()).json("/wire?cursor=" + cursor)))
             .containsExactlyInAnyOrder(kill, correction);
@@ -163,7 +165,10 @@ final class PurgeTest {
             .containsOnlyOnce("purge");
         ban.close();
         desk.laptop.open("ban");
-        eventually(() -> assertThat(StoredWords.in(dir.resolve("laptops"))).isEmpty());
+        // A file may be deleted while it is being looked at.
+        eventually(() ->
+            assertThatCode(() -> assertThat(StoredWords.in(dir.resolve("laptops"))).isEmpty())
+                .doesNotThrowAnyException());
         ApiUser.command(site, "backup", later.toString());
         assertThat(grep(NAME, later).status()).isEqualTo(1);
       } finally {

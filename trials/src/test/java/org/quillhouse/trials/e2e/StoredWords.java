@@ -57,7 +57,7 @@ final class StoredWords {
           words.scanTable(name, file);
         } else if (name.endsWith("CURRENT")) {
           words.scanStore(name, file.resolveSibling(""));
-        } else if (name.contains("segments_")) {
+        } else if (name.contains("/segments_")) {
           words.scanIndex(name, file.resolveSibling(""));
         }
       }
