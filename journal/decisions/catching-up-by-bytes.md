@@ -40,6 +40,8 @@ The third also meant that a story which no node can load kept its shard from bei
 **The seconds prove nothing, and the target of 1.5 s is not shown.** The machine's load average was 43 to 52 on 32 cores, and a node took over 4 s just to start.
 The count is of stories loaded for a round, and leaves out those that laptops opened. We did not measure each change by itself. With a prototype, the first alone took an empty disk from 5.3 to 4.3 s, and all four to 1.7.
 
+`bench refill --stories 40000 --scale 0.25` gave right answers, in 15.7 s at a load average of 112, which says nothing of its speed either.
+
 ## The options
 
 **What to write.** A prototype wrote a fetched log *as saved* if the third home had the same digest. That makes the copier a fourth way to save a step, and it is wrong for a newcomer, whose vote is
@@ -100,6 +102,7 @@ The model did not show the other two checks to be needed. Its objections arrive 
 - The peers of a returning home still loaded each story of which it had only a part. They had it in memory, saw another digest, and subscribed to find out that they had more. An idle story is now compared as bytes too.
 - An idle guest that stopped following forgot its quarantine, which two scripted scenes rely on. A story with one now lingers as before.
 - The change of timing made a test of the heap budget fail. The queue for the disk was counted once a tick, and five pastes overshot the bound by a tenth of the heap in between. A large queue is now counted when it is asked about.
+- With the cover 3 s later, none of the suite's 5,000 seeds crashed a home during a covered refill, and the check of their coverage failed. That fault now waits for longer, and has aimed runs too.
 
 ## What it costs, and what is left
 

@@ -487,15 +487,18 @@ final class FaultInjector {
     }
     refilled.afterNextWrite(() -> {
       refilled.readsHang = !over;
-      soon(() -> {
-        if (refilled.facts().isCovered(cluster.shards.of(story))) {
-          world.coverage.count("disk: a crash during a covered refill");
-          crash(aimAt(story));
-        }
-        refilled.readsHang = false;
-        refilled.crash(false);
-        refilled.start();
-      });
+      // A refill asks for its cover after 3 s.
+      after(
+          random.nextInt(3_200, 4_500),
+          () -> {
+            if (refilled.facts().isCovered(cluster.shards.of(story))) {
+              world.coverage.count("disk: a crash during a covered refill");
+              crash(aimAt(story));
+            }
+            refilled.readsHang = false;
+            refilled.crash(false);
+            refilled.start();
+          });
     });
   }
 

@@ -146,6 +146,18 @@ class SimulationTest {
   }
 
   @Test
+  void everyPromiseIsKeptInRunsThatCrashAHomeDuringACoveredRefill() throws InterruptedException {
+    var seedRunner =
+        new SeedRunner(
+            seed -> Simulation.runAimed(FaultKind.REBOOT_DURING_REFILL, seed, null), 1, _ -> {});
+
+    seedRunner.run(0, SEEDS / 50, CORES);
+
+    assertThat(seedRunner.failures()).map(Simulation.Outcome::report).isEmpty();
+    assertThat(seedRunner.seedsWith()).containsKey("disk: a crash during a covered refill");
+  }
+
+  @Test
   void aSeedGivesTheSameRunInAnotherProcess() throws IOException, InterruptedException {
     int seeds = 60;
     var seedRunner = new SeedRunner(seed -> Simulation.run(seed, null), 1, _ -> {});
