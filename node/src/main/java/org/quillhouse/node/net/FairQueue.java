@@ -15,10 +15,6 @@ import java.util.function.LongSupplier;
 /// time that they waited (at most 100 ms), until as many messages have been handled as there were
 /// connections waiting. A starved node catches up, and a flooder gains nothing.
 ///
-/// A message causes several times its own work in later turns, here and on other nodes. So a turn
-/// takes at most [#MOST_MESSAGES], however much time it has. An overload's queue then stays here,
-/// where it is fair and is measured, and holds, kills and votes pass it in short turns.
-///
 /// While a node starts, every turn is that long, and each laptop has two messages for each of its
 /// stories. So it may then handle [#STARTING_MESSAGES] for each connection in that time.
 ///
@@ -38,7 +34,7 @@ public final class FairQueue {
   /// Well below the timeout after which other nodes treat this one as unreachable.
   private static final long LONGEST_SLICE_NANOS = 100_000_000;
 
-  static final int MOST_MESSAGES = 128;
+  private static final long LONG_TURN_NANOS = 25_000_000;
 
   private static final int STARTING_MESSAGES = 32;
 
@@ -51,6 +47,8 @@ public final class FairQueue {
   private int laptops;
   private long bytes;
   private long leftAtNanos;
+  private long lastTurnNanos;
+  private long unseenNanos;
   private boolean leftWaiting;
   private volatile boolean isStarting;
 
@@ -68,7 +66,8 @@ public final class FairQueue {
   }
 
   /// Has `listener` told, in each loop turn with messages, how many milliseconds the first user in
-  /// the queue has waited. A user's wait for their own messages is left out.
+  /// the queue has waited, or a recent turn took if that is more. A user's wait in the queue for
+  /// their own messages is left out.
   public void reportDelayTo(LongConsumer listener) {
     onDelay = listener;
   }
@@ -99,15 +98,21 @@ public final class FairQueue {
     return nanos.getAsLong() - queue.sequencedValues().getFirst().sinceNanos();
   }
 
+  /// Notes how long a turn of the loop took. Messages wait that long in their sockets, unseen.
+  void onTurn(long tookNanos) {
+    // A long turn is often followed by a short one, for what it left over.
+    unseenNanos = Math.max(tookNanos, lastTurnNanos);
+    lastTurnNanos = tookNanos;
+  }
+
   void serve() {
     long start = nanos.getAsLong();
-    if (!queue.isEmpty()) {
-      onDelay.accept(firstWaitNanos() / 1_000_000);
+    if (!queue.isEmpty() || unseenNanos > LONG_TURN_NANOS) {
+      onDelay.accept(Math.max(queue.isEmpty() ? 0 : firstWaitNanos(), unseenNanos) / 1_000_000);
     }
     long owedNanos = leftWaiting ? Math.min(start - leftAtNanos, LONGEST_SLICE_NANOS) : 0;
     int messagesEach = isStarting ? STARTING_MESSAGES : 1;
-    int allowed = isStarting ? Integer.MAX_VALUE : MOST_MESSAGES;
-    for (int unserved = messagesEach * laptops; !queue.isEmpty() && allowed-- > 0; unserved--) {
+    for (int unserved = messagesEach * laptops; !queue.isEmpty(); unserved--) {
       leftAtNanos = nanos.getAsLong();
       if (leftAtNanos - start >= Math.max(SLICE_NANOS, unserved > 0 ? owedNanos : 0)) {
         break;

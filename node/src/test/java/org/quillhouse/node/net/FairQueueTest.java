@@ -55,31 +55,17 @@ final class FairQueueTest {
   }
 
   @Test
-  void anOverloadIsTakenInShortTurnsHoweverLongItHasWaited() {
+  void theWaitInTheSocketsDuringLongTurnsIsReportedThoughTheQueueIsEmptied() {
     var queue = new FairQueue(() -> nowNanos);
-    var handled = new ArrayList<Object>();
-    for (int i = 0; i < 10_000; i++) {
-      queue.join(
-          new FairQueue.Sender() {
-            @Override
-            public Object fairnessKey() {
-              return this;
-            }
+    var delays = new ArrayList<Long>();
+    queue.reportDelayTo(delays::add);
 
-            @Override
-            public boolean handleNext() {
-              nowNanos += 10_000;
-              return !handled.add(this);
-            }
-          });
+    for (long turnMillis : new long[] {300, 2, 200, 2, 2}) {
+      queue.onTurn(turnMillis * 1_000_000);
+      queue.serve();
     }
 
-    queue.serve();
-    nowNanos += 100_000_000;
-    handled.clear();
-    queue.serve();
-
-    assertThat(handled).hasSize(FairQueue.MOST_MESSAGES);
+    assertThat(delays).containsExactly(300L, 300L, 200L, 200L);
   }
 
   private int slowTurnsToServeALaptop(boolean isStarting) {

@@ -29,9 +29,10 @@ public final class LoadShedder {
   private static final int BUSY_AFTER_MILLIS = 100;
 
   private static final int BUSY_FOR_MILLIS = 3_000;
+  private static final int OVERLOADED_FOR_MILLIS = 4_500;
 
-  /// Of a longer time between two samples, the rest was a pause.
-  private static final int LONGEST_STEP_MILLIS = 100;
+  /// Of a longer time between two samples, the rest was a pause, unless both waited that long.
+  private static final int LONGEST_STEP_MILLIS = 200;
 
   /// Gaps are multiples of this, so that laptops need not be told of every change.
   private static final int GRAIN_MILLIS = 20;
@@ -40,6 +41,7 @@ public final class LoadShedder {
   private int mostLaptops = 1;
   private long stoodMillis;
   private long busyUntilMillis;
+  private long overloadedUntilMillis;
   private boolean isBusy;
   private boolean hasFewOffers = true;
   private long delayMillis;
@@ -47,13 +49,15 @@ public final class LoadShedder {
   private boolean sampledSinceTick;
 
   /// The gap for a laptop that types in a story with this many `laptops` here. On a busy node it is
-  /// at least 1 ms, which holds no key back and tells the laptop to be patient.
+  /// at least 1 ms, which holds no key back and tells the laptop to be patient. On an overloaded
+  /// one it is at least 2 ms, so that no laptop moves or dials a standby, which would add work.
   public int gapMillis(int laptops) {
     if (!isBusy) {
       return 0;
     }
     double millis = Math.min(gapMillisPerLaptop * laptops, MAX_GAP_MILLIS);
-    return Math.max(Protocol.LEAST_GAP_MILLIS, GRAIN_MILLIS * (int) (millis / GRAIN_MILLIS));
+    int least = Protocol.LEAST_GAP_MILLIS + (sampledAtMillis < overloadedUntilMillis ? 1 : 0);
+    return Math.max(least, GRAIN_MILLIS * (int) (millis / GRAIN_MILLIS));
   }
 
   /// The gap of the most crowded story, which is 0 unless the node is busy.
@@ -79,8 +83,9 @@ public final class LoadShedder {
 
   /// @param latestMillis how long a user's message has lately waited for its turn
   public void onQueueingDelay(long nowMillis, long latestMillis) {
-    long elapsedMillis = Math.min(nowMillis - sampledAtMillis, LONGEST_STEP_MILLIS);
     long standingMillis = Math.min(delayMillis, latestMillis);
+    long elapsedMillis =
+        Math.min(nowMillis - sampledAtMillis, Math.max(LONGEST_STEP_MILLIS, standingMillis));
     stoodMillis = standingMillis > TARGET_DELAY_MILLIS ? stoodMillis + elapsedMillis : 0;
     boolean wouldAGapHelp =
         standingMillis > (hasFewOffers ? FEW_OFFERS_TARGET_DELAY_MILLIS : TARGET_DELAY_MILLIS);
@@ -96,7 +101,10 @@ public final class LoadShedder {
     if (stoodMillis >= BUSY_AFTER_MILLIS) {
       busyUntilMillis = nowMillis + BUSY_FOR_MILLIS;
     }
-    isBusy = gapMillisPerLaptop > 0 || nowMillis < busyUntilMillis;
+    if (gapMillisPerLaptop > 0 && wouldAGapHelp) {
+      overloadedUntilMillis = nowMillis + OVERLOADED_FOR_MILLIS;
+    }
+    isBusy = gapMillisPerLaptop > 0 || nowMillis < Math.max(busyUntilMillis, overloadedUntilMillis);
     mostLaptops = isBusy ? mostLaptops : 1;
     delayMillis = latestMillis;
     sampledAtMillis = nowMillis;

@@ -64,12 +64,32 @@ class LoadShedderTest {
 
     assertThat(shedder.gapMillis(CROWD)).isEqualTo(1_500);
     assertThat(shedder.batchMillis(CROWD)).isEqualTo(500);
-    assertThat(shedder.gapMillis(SMALL_STORY)).isOne();
-    assertThat(shedder.batchMillis(SMALL_STORY)).isZero();
+    assertThat(shedder.gapMillis(SMALL_STORY)).isEqualTo(2);
+    assertThat(shedder.batchMillis(SMALL_STORY)).isOne();
 
     queueFor(1_500, 100);
 
     assertThat(shedder.gapMillis(SMALL_STORY)).isGreaterThan(500);
+  }
+
+  @Test
+  void everyLaptopIsToldOfAnOverloadUntilItHasBeenOverForSeconds() {
+    queueFor(1_500, 100);
+    assertThat(shedder.gapMillis(0)).as("of one that has not typed here").isEqualTo(2);
+
+    queueFor(3_000, 1);
+
+    assertThat(shedder.gapMillis(SMALL_STORY)).isEqualTo(2);
+  }
+
+  @Test
+  void aNodeWhoseTurnsTakeASecondOpensTheWholeGapInThree() {
+    for (int turn = 0; turn < 3; turn++) {
+      nowMillis += 1_000;
+      shedder.onQueueingDelay(nowMillis, 1_000);
+    }
+
+    assertThat(shedder.gapMillis(1)).isEqualTo(1_500);
   }
 
   @Test
