@@ -23,9 +23,9 @@ The quick compiler keeps its priority, since a cold node is far slower without i
 
 We first gave the optimising compiler nice 10 for good. Then `bench saturation --holds 500 --times 1,4` ran with three cold nodes on one core of a busy machine, and no AOT cache.
 19 probes of `/ready` failed at the usual load, and at four times that it saved half as many keys as were typed, with a p99 of 119 s. Release 0.3.0, beside it and with its cache, passed both.
-The scheduler's statistics showed two causes:
+[The main cause](shedding-by-story.md#what-failed-on-a-saturated-core) lay elsewhere, but the scheduler's statistics showed two mistakes here:
 
-- Each compiler had run for 8 s and waited for 275. The core stayed on slow code, which kept the processor full, which starved the compiler.
+- Each compiler had run for 8 s and waited for 275. So the core stayed on slow code for as long as the processor was full.
 - One node's carrier of virtual threads had nice 10, inherited from the thread that first needed it. HTTP requests ran there, holds and kills among them. All carriers now start with the node.
 
 ## What it costs

@@ -45,6 +45,16 @@ The nodes were about 80% full, so a concurrent cycle had no idle time to work in
 The whole cluster's saved p99 was 217 and 226 ms. A third run, and three of another set (no collection at all; Shenandoah at the usual priority; and without generations), passed
 their time limit and gave no figures. We do not know why.
 
+The two were then compared on the whole product, in three alternating runs at five desks, with hot stories of 200,000 characters. **All are void**, since the generator was 6.5 to 19 ms late.
+G1 had a young generation of 128 MB here, and Shenandoah nice 10.
+
+| Collector | Hot saved p99, ms | Hot seen p99, ms | Nodes' cores | Resident, GB |
+| --- | --- | --- | --- | --: |
+| **G1** | 227, 195, 108 | 417, 291, 218 | 15.7, 15.3, 14.2 | 0.9 |
+| Generational Shenandoah | 323, 368, 338 | 430, 489, 442 | 16.1, 16.4, 15.7 | 2.05 |
+
+A key cost 664 to 771 µs and 38 to 47 kB there, and 9,500 laptops moved during the measured time. Those nodes still had [the bound on a turn's messages](shedding-by-story.md#what-failed-on-a-saturated-core).
+
 **G1 alone will not give a p99 of 25 ms**, since a node is still paused 1.2% of the time. That needs less garbage, or idle processors and then another trial of Shenandoah.
 Search took 0.26 to 0.30 of a core on each node, for one list a second.
 

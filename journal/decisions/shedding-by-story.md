@@ -1,7 +1,7 @@
 # Shedding a standing queue, by story
 
-A node now slows laptops only for a queue that has stood for half a second, and gives each story a gap in proportion to its laptops. A turn takes at most
-128 of their messages, so an overload queues at the node's door, and holds, kills and votes pass it.
+A node now slows laptops only for a queue that has stood for half a second, and gives each story a gap in proportion to its laptops.
+A bound on each turn's messages, meant to let holds and kills pass, made a full node collapse, and was taken out.
 
 ## The problem
 
@@ -20,10 +20,28 @@ last turn had taken, up to 100 ms. But an offer causes about five times its own 
 | **A gap for each laptop in the story**, which doubles or halves each 250 ms | One rule. A story of 500 reaches 1,500 ms before one of five reaches 20. |
 | A queue for each story in `FairQueue` | Not built. It would also protect the other stories in the second before the gap acts, but a user could then get a place for each story. |
 
-An earlier trial of a shorter slice of time showed no gain. We bound the count, since an offer's own handling is cheap, and says little about what follows.
-A starved node, whose other work takes 50 ms a turn, still takes 2,500 messages a second.
-
 A node also calls itself busy, which holds no key back, for 3 s after a queue has stood for 100 ms or [its thread was nearly full](the-beat.md#a-full-thread).
+
+## What failed on a saturated core
+
+Each row is one run of `bench saturation --holds 500 --times 1,4 --seconds 15 --warm-up 15 --nodes 3 --node-cores 0,0,0 --laptops light`, at four times the load of 8,959 keys a second.
+The nodes were cold and had no AOT cache, and **the machine was busy with other tests**, so all runs are void and only large differences count. Changes add up down the table.
+
+| Nodes | Keys saved a second | Saved p99, s | Moves for 100 laptops | Holds and kills that failed | Failed probes |
+| --- | --: | --: | --: | --: | --: |
+| The first version, with at most 128 messages a turn | 4,776 | 119 | 72 | 8 | 36 |
+| [Priorities put right](background-threads.md), and [a full thread is busy](the-beat.md#a-full-thread) | 6,104 | 58 | 61 | 8 | 31 |
+| Long turns count as waiting; every laptop hears of an overload | 3,539 | 83 | 83 | 4 | 28 |
+| (That, with the old shedder in place of the new) | 7,907 | 70 | 79 | 7 | 35 |
+| **No bound on a turn's messages**, and laptops are told at once | 8,900 | 4.8 | 5.2 | 13 | 22 |
+| **The gap grows by the real time of a long turn** (kept) | 9,163 | 2.5 | 0.35 | 0 | 0 |
+| Release 0.3.0, beside that run | 8,973 | 1.6 | 0 | 0 | 0 |
+
+We think that the bound made a ping wait five turns or more, behind 670 users, so that laptops left and their handshakes filled the node. We blamed the priorities and then the shedder first,
+and neither was the main cause. A shorter turn needs pings to pass the queue.
+
+**At four times the load this is still somewhat worse than 0.3.0.** The worst hold or kill took 5.1 s against 2.7, and the worst key was saved or told after 4.9 s against 2.8, so the 2 s are missed.
+At the usual load they were 2.0 s against 5.0, and 4.1 against 3.6. `bench overload` was not run.
 
 ## The benchmark
 
