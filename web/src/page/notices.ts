@@ -24,6 +24,14 @@ export class Notices {
     this.set(topic, { alarm, title, detail, actions: { ...actions, Dismiss: dismiss } });
   }
 
+  /** Raises an alarm, and keeps the sentences of one with that title which is still shown. */
+  addAlarm(topic: string, title: string, detail: string): void {
+    const shown = this.#shown.get(topic)?.words;
+    const earlier = shown?.startsWith(title) ? shown.slice(title.length) : "";
+    const sentences = new Set(`${earlier} ${detail}`.trim().split(/(?<=\.) /));
+    this.tell(topic, title, [...sentences].join(" "), { alarm: true });
+  }
+
   /** Shows, replaces or (given nothing) removes the notice on a topic. */
   set(topic: string, notice: Notice | undefined): void {
     const words = notice ? notice.title + notice.detail : undefined;

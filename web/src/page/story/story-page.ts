@@ -91,7 +91,7 @@ function editNotices(notices: Notices): Omit<EditorOptions, "readOnly" | "extens
   const alarm = { alarm: true };
   return {
     onRefused: (why) => notices.tell("edit", "That edit was not made.", why, alarm),
-    onDoubt: (why) => notices.tell("edit", "Check what you pasted against its source.", why, alarm),
+    onDoubt: (why) => notices.addAlarm("edit", "Check what you pasted against its source.", why),
     onSpared: (what, why) => notices.tell("edit", what, why),
   };
 }
