@@ -10,27 +10,36 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A caret has a side of a colleague's suggested words](decisions/a-caret-has-a-side.md)
 - [A check is of one wording](decisions/a-check-is-of-one-wording.md)
 - [A click in the text moves no text](decisions/a-click-moves-no-text.md)
+- [A key as one batch, and what is left of its cost](decisions/a-key-as-one-batch.md)
 - [What a key costs between the homes](decisions/a-key-between-homes.md)
+- [A key cancels a PUT that it overtakes](decisions/a-key-cancels-a-put.md)
 - [A customer's known place always wins](decisions/a-known-place-always-wins.md)
-- [A press takes the character that its user saw](decisions/a-press-takes-what-was-seen.md)
+- [A press takes the letter that its user saw](decisions/a-press-takes-what-was-seen.md)
 - [A restore is a merge](decisions/a-restore-is-a-merge.md)
 - [A restore never guesses a verdict](decisions/a-restore-never-guesses-a-verdict.md)
+- [A ring of keys, in the file that every node already needs](decisions/a-ring-of-keys.md)
 - [A clone's step is remade once](decisions/a-step-is-remade-once.md)
 - [A suggestion is one thread, with wordings of several parts](decisions/a-suggestion-has-wordings.md)
 - [A folder that has never been used founds a cluster only for a week](decisions/a-week-to-found.md)
+- [A whole story in one request](decisions/a-whole-story-in-one-request.md)
 - [Access from before a loss grants nothing](decisions/access-from-before-a-loss.md)
+- [A planted bug that seeds seldom catch gets runs that are aimed at its fault](decisions/aimed-runs.md)
+- [After a blackout, the old homes go by each other if the newcomer has never voted](decisions/an-unused-move.md)
 - [Answering while a node catches up](decisions/answering-while-catching-up.md)
 - [Anti-entropy: how homes find what they missed](decisions/anti-entropy.md)
 - [Archives across backups and restores](decisions/archives-across-restores.md)
 - [Getting a ruined story back](decisions/archiving.md)
+- [Background threads give way by default](decisions/background-threads.md)
 - [A returning reporter's backlog, and everybody else's keys](decisions/backlogs.md)
 - [Backup and restore, and a put that can be repeated](decisions/backup.md)
 - [A balancer pays by the packet](decisions/balancer.md)
 - [Sending less to nodes that are catching up](decisions/blackout-congestion.md)
 - [Opening the big story in a browser](decisions/browser-opening.md)
+- [A browser's quirks are handled below the state machine](decisions/browsers-come-back.md)
 - [Bulk merging in a browser](decisions/bulk-merging-in-a-browser.md)
 - [A busy node batches, and what a core holds](decisions/busy-batching.md)
 - [Cards on changes](decisions/cards.md)
+- [A home catches up by bytes, and three equal digests stand for three votes](decisions/catching-up-by-bytes.md)
 - [A laptop that is cloned with its memory](decisions/cloned-laptops.md)
 - [The collector](decisions/collector.md)
 - [A comment follows ids, never words](decisions/comments-follow-ids.md)
@@ -40,6 +49,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A clone copies its steps one for one](decisions/copied-steps.md)
 - [Cost follows characters and pieces, not steps](decisions/cost.md)
 - [A refill is covered after its first round](decisions/covered-refills.md)
+- [A crowd gets as many nodes as it needs](decisions/crowd-nodes.md)
 - [A node that is cut off must not trap people](decisions/cut-off-nodes.md)
 - [Keeping the text in order](decisions/data-structure.md)
 - [Delivery to customers](decisions/delivery.md)
@@ -55,6 +65,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Suggesting edits the text as its user wants it](decisions/exact-suggestions.md)
 - [What a failure costs the nodes that are left](decisions/failover-costs.md)
 - [Failover on real processes: busy is not overloaded](decisions/failover-on-real-processes.md)
+- [Failover is one state machine, and nearly all of its parts stay](decisions/failover-states.md)
 - [Failover: compare two nodes, and do not guess](decisions/failover.md)
 - [Fan-out: at once, or in batches](decisions/fan-out.md)
 - [What features are handed, and who decides access](decisions/feature-ports.md)
@@ -62,11 +73,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Changing what a customer buys](decisions/fenced-purchases.md)
 - [Digits that touch in a paste are joined only if they were drawn alike](decisions/figures-that-touch-in-a-paste.md)
 - [Find is loose, and Replace all changes what looks the same](decisions/find-by-look.md)
+- [The election benchmark runs any number of desks, on any checkout's nodes](decisions/five-desks.md)
 - [A backup that follows the cluster, and one that keeps its bytes](decisions/following-backup.md)
 - [One id with two contents](decisions/forged-ids.md)
 - [Formats: a range for each, and an upgrade that is tested forwards](decisions/formats.md)
 - [Formatting is marks on characters, stored as changes to one field](decisions/formatting.md)
 - [When the whole desk comes back at once](decisions/healing.md)
+- [The heap and the collector](decisions/heap-and-collector.md)
 - [One budget for the whole heap](decisions/heap-budget.md)
 - [The bound on held edits](decisions/held-edits.md)
 - [Against Hocuspocus, and why we wrote our own CRDT](decisions/hocuspocus.md)
@@ -75,6 +88,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The independent check, after the last fixes](decisions/independent-check.md)
 - [A story is kept offline by opening it and closing it](decisions/keep-offline.md)
 - [The laptop's store, and when it leaves a node](decisions/laptop.md)
+- [Laptops' sockets have threads of their own, and a turn crosses to them once](decisions/laptops-sockets.md)
 - [A large transaction's turn on the core](decisions/large-transactions.md)
 - [A follower fetches large stories beside its rounds](decisions/late-stories.md)
 - [A sign-out leaves no address and no provider's session](decisions/leaving-a-shared-computer.md)
@@ -87,6 +101,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [What a key costs on many nodes](decisions/many-nodes.md)
 - [Keeping a node inside its heap](decisions/memory.md)
 - [Review after a merge, by words](decisions/merge-review.md)
+- [A browser merges backlogs in a worker, in typed arrays](decisions/merging-in-a-worker.md)
 - [Merging a crowd's backlogs once](decisions/merging-once.md)
 - [Merging a backlog without holding up anybody's keys](decisions/merging.md)
 - [A model of the rules](decisions/model.md)
@@ -103,6 +118,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Shards and placement](decisions/placement.md)
 - [One protocol, for laptops and for nodes](decisions/protocol.md)
 - [Which speed tricks earn their place](decisions/pruning.md)
+- [A purge is one filter at the store's door](decisions/purge.md)
 - [Permits for pushes](decisions/push-permits.md)
 - [Sharing a node among users](decisions/quotas.md)
 - [Refills and moves copy ranges of keys](decisions/ranges.md)
@@ -116,10 +132,12 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A script's write marks the difference](decisions/script-formatting.md)
 - [A script's write names its text, and takes the story's turn](decisions/script-writes.md)
 - [Backlogs as sealed pages](decisions/sealed-pages.md)
+- [Search by each story's language](decisions/search-by-language.md)
 - [The desk's list, and search](decisions/search.md)
 - [All nodes send a busy story's batch together](decisions/sending-together.md)
 - [Marking sentences that nobody has read](decisions/sentence-marks.md)
 - [The headline is shared text](decisions/shared-headline.md)
+- [Shedding a standing queue, by story](decisions/shedding-by-story.md)
 - [Keeping a cursor short](decisions/short-cursors.md)
 - [Short turns, and a crowd in slices](decisions/short-turns.md)
 - [Signing in, and being shut out](decisions/sign-in.md)
@@ -141,6 +159,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The suite on two cores](decisions/suite.md)
 - [A table is a grid on the screen, and lines with tabs in the story](decisions/table-grid.md)
 - [One rule keeps a table's cells](decisions/table-rule.md)
+- [Takes](decisions/takes.md)
+- [A fixed beat](decisions/the-beat.md)
+- [The first page](decisions/the-first-page.md)
 - [The tail of a key's wait on a full node](decisions/the-tail.md)
 - [After a loss, the wire waits for an admin](decisions/the-wire-waits-for-an-admin.md)
 - [Threads](decisions/threads.md)
@@ -163,6 +184,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 ## Runs
 
 - [What the fixes of 0.3.0 cost a keystroke](runs/a-keystroke-in-0.3.0.md)
+- [A keystroke and a kill on the way to 0.4.0](runs/a-keystroke-in-0.4.0.md)
 - [The security review's attacks, run again](runs/attacks-run-again.md)
 - [The baseline](runs/baseline.md)
 - [Correcting the benchmarks](runs/benchmark-corrections.md)
@@ -184,6 +206,12 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The rules of 0.4.0, tried on real processes](runs/rules-tried-in-0.4.0.md)
 - [Questions for separate machines](runs/separate-machines.md)
 - [Upgrading a used cluster, and first use](runs/upgrade-and-first-use.md)
+
+## Unfinished work
+
+- [Archivings are still in the gossip](unfinished/archivings-out-of-the-gossip.md)
+- [Not built: the review in a worker, and opening from a snapshot](unfinished/reviews-and-opens-on-laptops.md)
+- [What is left of imports, takes, languages and the first page](unfinished/the-desks-four-parts.md)
 
 ## Bugs
 
@@ -341,7 +369,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A store with a hole stopped its node at every start](bugs/disks/a-store-with-a-hole-stopped-its-node.md)
 - [A wrong `cluster.key` looked like ruined disks](bugs/disks/a-wrong-secret-looked-like-ruined-disks.md)
 - [An older build opened a newer data folder, and left it looking damaged](bugs/disks/an-older-build-opened-a-newer-folder.md)
-- [A story that no node can load keeps its shard from being refilled (open)](bugs/disks/an-unloadable-story-stops-a-refill.md)
+- [A story that no node could load kept its shard from being refilled](bugs/disks/an-unloadable-story-stops-a-refill.md)
 - [A story that did not load stopped its node at every start](bugs/disks/an-unreadable-story-stopped-its-node.md)
 - [An upgrade without a reboot could look like a revert](bugs/disks/an-upgrade-looked-like-a-revert.md)
 - [Damage that still decoded was served](bugs/disks/damage-that-decodes-was-served.md)
@@ -505,6 +533,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Dragging a passage deleted what a colleague typed in it](bugs/editor/drag-dropped-a-colleagues-words.md)
 - [The editor refused changes to a user's own letters](bugs/editor/editor-refused-a-users-own-letters.md)
 - [In Firefox, a character beyond U+FFFF could not be typed by key](bugs/editor/firefox-could-not-type-an-emoji.md)
+- [Firefox pasted a struck-out price as a plain one, and nothing said so](bugs/editor/firefox-pasted-a-struck-price-as-plain.md)
 - [A Firefox test clicked a button as it moved](bugs/editor/firefox-test-missed-a-moving-button.md)
 - [A first visit during a rolling upgrade gave a blank page](bugs/editor/first-visit-in-an-upgrade-was-blank.md)
 - [Going back from a story lost the list's place](bugs/editor/going-back-lost-the-lists-place.md)
@@ -620,7 +649,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Five seconds
 
-- [A browser takes minutes over a crowd's backlogs (open)](bugs/five-seconds/a-browser-took-minutes-over-a-crowds-backlogs.md)
+- [A browser took minutes over a crowd's backlogs](bugs/five-seconds/a-browser-took-minutes-over-a-crowds-backlogs.md)
 - [In a crowded story, a reader whose own line fails sees keys late (open)](bugs/five-seconds/a-crowds-reader-waits-for-her-own-line.md)
 - [A kill waited for the dead homes of the feed's log](bugs/five-seconds/a-filed-kill-waited-for-dead-homes.md)
 - [A flood of reads kept editors from saving in big stories](bugs/five-seconds/a-flood-of-reads-kept-editors-out-of-big-stories.md)
@@ -647,6 +676,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Backlogs take over five seconds on busy processors (open)](bugs/five-seconds/backlogs-take-over-five-seconds-on-busy-processors.md)
 - [Returning reporters' backlogs were relayed again and again](bugs/five-seconds/backlogs-were-relayed-again-and-again.md)
 - [Big stories slowed the refilling of a disk](bugs/five-seconds/big-stories-slowed-a-refill.md)
+- [Browsers took up to a minute to reconnect](bugs/five-seconds/browsers-took-a-minute-to-reconnect.md)
+- [In calm, readers asked their standbys for a second stream](bugs/five-seconds/calm-readers-asked-for-a-second-stream.md)
 - [On full processors, catching up takes over five seconds with no lost disk (open)](bugs/five-seconds/catching-up-on-full-processors.md)
 - [Repeated cuts made a laptop wait up to 17 s for a dead node](bugs/five-seconds/cuts-made-a-laptop-wait-17-s-for-a-dead-node.md)
 - [After a cut, dead connections stopped their laptops' downloads](bugs/five-seconds/dead-connections-stopped-downloads.md)
@@ -814,6 +845,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Paging dropped stories across a refill or a move](bugs/search/paging-across-a-refill.md)
 - [A story that was sent back reached only one of its reporters](bugs/search/returned-copy-reached-one-reporter.md)
 - [Rui answered for Rui Costa](bugs/search/rui-answered-for-rui-costa.md)
+- [Rui was told of Rui Costa's mentions](bugs/search/rui-was-told-of-rui-costas-mentions.md)
 - [Search cut a large story short, and said that it was whole](bugs/search/search-cut-large-stories-short.md)
 - [Search said `partial` for 20 s after a blackout](bugs/search/search-is-partial-after-a-blackout.md)
 - [Search lagged by over 3 s, and said that it was whole](bugs/search/search-lagged-and-said-whole.md)
@@ -836,11 +868,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Property tests drew a new seed in every run](bugs/tests/a-new-seed-in-every-run.md)
 - [A test reloaded before its paste was stored](bugs/tests/a-reload-came-before-the-paste-was-stored.md)
 - [A sleep stood for two nodes hanging up](bugs/tests/a-sleep-stood-for-hanging-up.md)
+- [A slow disk's queue was counted a tick late](bugs/tests/a-slow-disks-queue-was-counted-a-tick-late.md)
 - [A stall split a test's undo step](bugs/tests/a-stall-split-a-tests-undo-step.md)
 - [A test demanded two pushes that the feed could reorder](bugs/tests/a-test-demanded-an-order-that-the-feed-lacks.md)
 - [A test typed before the caret was back](bugs/tests/a-test-typed-before-the-caret-was-back.md)
 - [A test undid for ever](bugs/tests/a-test-undid-for-ever.md)
 - [The test of backlogs was made easier](bugs/tests/backlogs-got-an-easier-test.md)
+- [The test of twenty backlogs timed a guest that had no readers](bugs/tests/backlogs-timed-a-guest-with-no-readers.md)
 - [Some checks could not fail](bugs/tests/checks-that-showed-nothing.md)
 - [Some expected failures were not among the known issues](bugs/tests/expected-failures-were-not-listed.md)
 - [The tests of a failover were loosened](bugs/tests/failover-tests-were-loosened.md)
@@ -906,7 +940,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An editor was not told that her kill was too late](bugs/wire-scripts-and-backups/a-late-kill-was-not-reported.md)
 - [A kill that was filed late was never pushed](bugs/wire-scripts-and-backups/a-late-kill-was-passed-over.md)
 - [A late copy of a PUT with no tag spoiled the next tag](bugs/wire-scripts-and-backups/a-late-twin-spoils-a-tag.md)
-- [A script's unanswered write can land beside later keys (open)](bugs/wire-scripts-and-backups/a-late-write-lands-beside-later-keys.md)
+- [A script's unanswered write could land beside later keys](bugs/wire-scripts-and-backups/a-late-write-lands-beside-later-keys.md)
 - [A customer's leaked secret could not be replaced](bugs/wire-scripts-and-backups/a-leaked-secret-could-not-be-replaced.md)
 - [After a restore, an item was "held" while customers used it](bugs/wire-scripts-and-backups/a-live-item-was-called-held.md)
 - [A long headline was cut when it was read](bugs/wire-scripts-and-backups/a-long-headline-was-cut-when-read.md)
@@ -956,7 +990,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [`restore` missed an archiving when a folder's name was used again](bugs/wire-scripts-and-backups/a-reused-folder-name-hid-an-archiving.md)
 - [A running deliverer erased a lost customer's place](bugs/wire-scripts-and-backups/a-running-deliverer-erased-a-place.md)
 - [A script stripped a replaced figure](bugs/wire-scripts-and-backups/a-script-stripped-a-figure.md)
-- [A second restore forgot the first one's questions (partly open)](bugs/wire-scripts-and-backups/a-second-restore-forgot-the-first-ones-questions.md)
+- [A second restore forgot the first one's questions](bugs/wire-scripts-and-backups/a-second-restore-forgot-the-first-ones-questions.md)
 - [A second restore of one backup undid `customer set`](bugs/wire-scripts-and-backups/a-second-restore-undid-customer-set.md)
 - [One poll at a node with a slow clock made the feed miss an item for good](bugs/wire-scripts-and-backups/a-slow-clock-lost-a-delayed-item.md)
 - [A slow handshake made an old PUT look new](bugs/wire-scripts-and-backups/a-slow-handshake-made-an-old-put-new.md)

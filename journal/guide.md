@@ -37,6 +37,7 @@ The [words](#words) that the entries share are at the end.
 | [Formats](decisions/formats.md) | Each build states a range of versions. The upgrade test runs this release as the old one, against a patched successor. |
 | [A key between the homes](decisions/a-key-between-homes.md) | Passive homes stay passive. One frame a turn was built, gained nothing, and was removed. |
 | [Ranges](decisions/ranges.md) | A refill copies quiet stories as bytes, about thirty times as fast. Anti-entropy is still the only proof. |
+| [A key as one batch](decisions/a-key-as-one-batch.md) | A key enters as the same checked batch as a page. Halving its whole cost is missed. |
 
 ## Failures
 
@@ -56,6 +57,10 @@ The [words](#words) that the entries share are at the end.
 | [Failover on real processes](decisions/failover-on-real-processes.md) | A busy node keeps its standbys. A paused rack cost a key 0.16 s, from 3.5; the target is missed. |
 | [Answering while catching up](decisions/answering-while-catching-up.md) | A restarted node spares its core thread. The five seconds are still missed after a blackout. |
 | [A restore is a merge](decisions/a-restore-is-a-merge.md) | Laptops return anybody's original edits against receipts, so no word is ever made again. |
+| [Catching up by bytes](decisions/catching-up-by-bytes.md) | Three equal digests stand for three votes, so a returning node loads tens of stories and not thousands. |
+| [An unused move](decisions/an-unused-move.md) | A blackout during a move heals itself if the newcomer never voted. Nodes still do not run `recover` themselves. |
+| [Failover's states](decisions/failover-states.md) | Seven named states, replayed by both clients. The code is clearer, and no shorter. |
+| [Browsers come back](decisions/browsers-come-back.md) | Each socket has a path of its own. Firefox behind a proxy still waits. |
 
 ## Storage and memory
 
@@ -103,6 +108,13 @@ The [words](#words) that the entries share are at the end.
 | [Sealed pages](decisions/sealed-pages.md) | A backlog is checked once, and then logged and forwarded as the same bytes. The throttle went. |
 | [Merging once](decisions/merging-once.md) | A laptop shows only the pages that a colleague's key needs, and merges the rest at the end. |
 | [Separate machines](runs/separate-machines.md) | Ninety nodes hold 1.9 times what thirty do. Real power cuts lost nothing, and ten desks are too many. |
+| [A fixed beat](decisions/the-beat.md) | Spare CPU no longer shortens turns, commits or batches. |
+| [The heap and the collector](decisions/heap-and-collector.md) | G1 in up to 1.5 GB beat Shenandoah and ZGC on nodes of two cores. |
+| [Background threads](decisions/background-threads.md) | They give way to keys by default. |
+| [Shedding by story](decisions/shedding-by-story.md) | Only a standing queue is shed. A bound on each turn made a full node collapse. |
+| [Laptops' sockets](decisions/laptops-sockets.md) | They have threads of their own, and a turn crosses to them once. |
+| [A crowd's nodes](decisions/crowd-nodes.md) | A crowd gets one node for every 110 laptops. Links still grow with the cluster. |
+| [Five desks](decisions/five-desks.md) | One generator drives any number of desks, on any release's nodes. |
 
 ## Laptops and the editor
 
@@ -124,6 +136,10 @@ The [words](#words) that the entries share are at the end.
 | [Keeping stories offline](decisions/keep-offline.md) | The page opens and closes them, which needed no new message or format. |
 | [Opening a formatted story](decisions/opening-a-formatted-story.md) | The text is shown before its marks are read. |
 | [Desks](decisions/desks.md) | Desks and assignees are ordinary fields, and all users share the answer to a list. |
+| [Merging in a worker](decisions/merging-in-a-worker.md) | Typed arrays are the browser's one layout, and a worker merges backlogs. |
+| [A whole story in one request](decisions/a-whole-story-in-one-request.md) | Import and export as ninjs, in one transaction. |
+| [Search by language](decisions/search-by-language.md) | Each story is stemmed by its own language. |
+| [The first page](decisions/the-first-page.md) | Twelve stories fit on a laptop's screen. |
 
 ## The wire
 
@@ -135,6 +151,8 @@ The [words](#words) that the entries share are at the end.
 | [The ledger](decisions/ledger.md) | All that goes on the wire follows from one agreed list for each story. |
 | [Spare lanes](decisions/feed-lanes.md) | A sign-off needs only its own story's homes. |
 | [Delivery](decisions/delivery.md) | Nodes decide who gets each item, and one deliverer follows the feed once for all who have caught up. |
+| [Takes](decisions/takes.md) | An excerpt gets its number in the ledger's turn. |
+| [Purge](decisions/purge.md) | One filter at the store's door keeps purged words out. |
 
 ## Users and abuse
 
@@ -146,6 +164,7 @@ The [words](#words) that the entries share are at the end.
 | [Story shares](decisions/story-shares.md) | Each user has a share of a story's memory and authors, so nobody can fill it for the rest. |
 | [Archiving](decisions/archiving.md) | A ruined story is closed, and its text goes on under a new id. |
 | [Restricted stories](decisions/restricted-stories.md) | The access list travels ahead of votes and edits, so a removed user gets no later edit, with no clock. |
+| [A ring of keys](decisions/a-ring-of-keys.md) | A cluster's key is replaced while it runs. |
 
 ## Rules in place of guesses
 
@@ -166,6 +185,7 @@ Each of these replaced code that guessed, after a loss, about a request with no 
 | [A suggestion has wordings](decisions/a-suggestion-has-wordings.md) | It stays its writer's until it is answered, and is accepted whole. |
 | [Comments follow ids](decisions/comments-follow-ids.md) | A paste, an undo and a restore note which characters they copy. |
 | [Figures that touch in a paste](decisions/figures-that-touch-in-a-paste.md) | Digits that were drawn differently are kept apart, and the user is asked. |
+| [A key cancels a PUT](decisions/a-key-cancels-a-put.md) | A node that has a key which an undecided PUT lacks cancels the PUT. |
 
 ## Testing
 
@@ -182,6 +202,7 @@ Each of these replaced code that guessed, after a loss, about a request with no 
 | [The suite](decisions/suite.md) | It takes about 15 minutes on 32 cores. It has not passed on two since it was much smaller. |
 | [Bugs](bugs/earlier.md) | Every bug in code that was thought finished, and what found it. |
 | [What the fixes cost](runs/cost-of-the-fixes.md) | Typing and saving take about 1 ms longer than at dde8ae29, at three tenths of the full size. One run was far slower. |
+| [Aimed runs](decisions/aimed-runs.md) | Rare planted bugs are caught in six seeds, and not by luck. |
 
 ## Words
 
