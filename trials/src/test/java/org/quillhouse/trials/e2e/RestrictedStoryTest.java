@@ -197,7 +197,8 @@ class RestrictedStoryTest {
             }
             if (operations.has("get") && !path.matches(".*/(access|homes|audit)")) {
               assertThat(admin.status(path)).as(path).isEqualTo(200);
-              read.add((path.contains(id) ? "signed " : "") + path.replaceAll(".*/", ""));
+              String part = path.replace("walked", "story").replaceAll(".*/", "");
+              read.add((path.contains(id) ? "signed " : "") + part);
             }
           }
         });
