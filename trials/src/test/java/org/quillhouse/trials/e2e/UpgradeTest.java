@@ -126,7 +126,7 @@ final class UpgradeTest {
                     .send("hana", "start", "token", token, "servers", cluster.urls())
                     .join()
                     .toString())
-            .contains("folder is in format 3, and this build reads format 1 to 2");
+            .contains("folder is in format 4, and this build reads format 1 to 3");
       }
     }
   }
