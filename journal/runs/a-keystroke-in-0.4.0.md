@@ -52,3 +52,14 @@ The first run of `failover` on 0.3.0 is void, since its generator was 7 ms late 
 [The choice of collector](../decisions/heap-and-collector.md) has these runs, which had search awake. With G1 the hot stories' saved p99 was 227, 195 and 108 ms, and their seen p99 417, 291 and 218.
 All were void, with the generator 6.5 to 18.6 ms late. A key cost 664 to 731 µs and 38 to 47 kB there, which is four times what it costs in `capacity`.
 Search takes part of that, and crowds another. Nobody has yet profiled the rest, and 0.3.0 has not been run with search awake.
+
+## Catching up
+
+`bench catch-up --cores-per-node 1 --scale 0.5 --warm-up 5 --stories 6000` ran on eb7b2867, which [catches up by bytes](../decisions/catching-up-by-bytes.md), with a new seed each time. Release 0.3.0 was not run beside it.
+
+| | Caught up, s | Stories loaded |
+| --- | --- | --- |
+| A restart | 2.9, 2.6, 2.1 | 24, 27, 31 |
+| A blackout | 3.2, 3.5, 2.7 | 90, 54, 96 |
+
+**The target of 1.5 s is missed**, though almost nothing is loaded. These times include the benchmark's own reads of the stories over HTTP, whose share was not measured. An empty disk was not timed.
