@@ -881,6 +881,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Tests demanded five seconds beside the rest of the suite](bugs/tests/five-seconds-by-the-clock.md)
 - [Issuing tokens used up the wait for a cluster](bugs/tests/issuing-tokens-used-up-a-wait.md)
 - [Long web tests ran out of time on full processors](bugs/tests/long-web-tests-ran-out-of-time.md)
+- [One seed judged a lossy rack](bugs/tests/one-seed-judged-a-lossy-rack.md)
 - [Eight other checks were loosened](bugs/tests/other-checks-were-loosened.md)
 - [A backup's progress was taken for a second error](bugs/tests/progress-was-taken-for-an-error.md)
 - [A test needed readers to be waiting by luck](bugs/tests/readers-had-to-be-waiting-by-luck.md)
