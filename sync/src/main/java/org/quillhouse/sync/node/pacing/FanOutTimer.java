@@ -12,8 +12,8 @@ import org.quillhouse.sync.EditLists;
 /// it sends once in each [FanOutDelay], and then tells the other nodes to flush. They *follow*, and
 /// send when they are told to. The median key waits half a period, and only once.
 ///
-/// There is no election. A node whose flush is late by a period, or by 15 ms, goes by its own
-/// delay, and a home that does so leads. For the node's thread.
+/// There is no election. A node that hears no flush for two periods goes by its own delay, and a
+/// home that does so leads. For the node's thread.
 public final class FanOutTimer {
   /// The readers of one story.
   public interface Readers {
@@ -38,8 +38,7 @@ public final class FanOutTimer {
     void lead(int periodMillis);
   }
 
-  /// A leader that has died costs its readers this much, beyond the wait for a batch.
-  private static final int LONGEST_GRACE_MILLIS = 15;
+  private static final int PERIODS_TO_FOLLOW = 2;
 
   private final Clock clock;
   private final FanOutDelay fanOutDelay;
@@ -65,15 +64,12 @@ public final class FanOutTimer {
   /// The leading home has sent, and will again in about `periodMillis`.
   public void onFlush(int periodMillis) {
     if (delayMillis > 0) {
-      boolean isLate = clock.nowMillis() >= followUntilMillis;
-      int period = Math.min(periodMillis, FanOutDelay.SEVERAL_CROWDS_MILLIS);
-      followUntilMillis = clock.nowMillis() + period + Math.min(period, LONGEST_GRACE_MILLIS);
+      int followMillis =
+          PERIODS_TO_FOLLOW * Math.min(periodMillis, FanOutDelay.SEVERAL_CROWDS_MILLIS);
+      followUntilMillis = clock.nowMillis() + followMillis;
       if (readers.hasUnsent()) {
-        // This node may have far more readers than the leader, or be slower. But the edits that
-        // come
-        // with a late flush have waited long enough.
-        int gapMillis = isLate ? 0 : delayMillis / 2;
-        runAt(sentAtMillis + Math.max(gapMillis, fanOutDelay.busyMillis(readers.count())));
+        // This node may have far more readers than the leader, or be slower.
+        runAt(sentAtMillis + Math.max(delayMillis / 2, fanOutDelay.busyMillis(readers.count())));
       }
     }
   }

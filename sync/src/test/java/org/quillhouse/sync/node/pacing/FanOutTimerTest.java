@@ -57,17 +57,6 @@ class FanOutTimerTest implements Clock {
   }
 
   @Test
-  void aLeaderThatStopsCostsReadersFifteenMillisecondsEvenIfItsPeriodIsLong() {
-    // So many make a period of 40 ms.
-    homes.forEach(home -> home.readers = 25 * CROWD);
-    guests.forEach(guest -> guest.readers = 25 * CROWD);
-    type(200);
-    schedule(100, () -> homes.getFirst().paused = true);
-
-    assertThat(type(300).getLast()).isLessThanOrEqualTo(40 + 15 + 3 * HOP_MILLIS);
-  }
-
-  @Test
   void aKeyAfterALullWaitsForNothing() {
     type(50);
 
