@@ -31,6 +31,24 @@ The 110 is an estimate: following 675 keys a second at about 10 µs each costs a
 | --: | --: | --: | --: | --: | --: |
 | 15 | 9 | 354 | 514 | 335 | 14 |
 | 30 | 9 | 352 | 512 | 401 | 29 |
+| 300 | 9 | 352 | 517 | 1,235 | 299 |
+
+So the story costs the same on 300 nodes as on 30. The links do not: each further node costs every other three messages a second.
+The last row takes eight minutes and 6 GB, so the suite compares the first two.
+
+The next counts are for nine simulated nodes and two stories, each with 270 laptops of which 50 type 3.3 keys a second. Work takes no time there. *Without* is the same code with no story
+counted as a crowd, so it has neither typists on homes nor the period. In the last two columns the first story's leading home is killed.
+
+| | Batches to laptops a second | All messages a second | Calm: worst saved, ms | Calm: worst seen, ms | Kill: worst saved, ms | Kill: worst seen, ms |
+| --- | --: | --: | --: | --: | --: | --: |
+| Without | 67,100 | 78,200 | 10 | 17 | 25 | 30 |
+| With | 12,100 | 21,100 | 10 | 60 | 26 | 107 |
+
+**A reader who moves can wait two periods.** In the two worst cases one laptop was late, and it had just moved to a guest. The likely cause is that a guest's read quorum waits for the homes' next batch.
+Having a home send its batch to the nodes when one probes it should halve that. It was not tried.
+
+The period alone takes a reader from 146 batches a second to 20 (`SeveralCrowdsTest`, on three nodes, where no laptop can move). A loaded real node
+has slower saves, and so had longer periods already: its gain is smaller. Typists on homes were not counted alone.
 
 ## Links still grow with the cluster
 
@@ -46,6 +64,8 @@ two triples. The model must get the feature first.
 
 ## What went wrong
 
+- **We blamed those 107 ms on the dead leader**, for whose flush the other nodes waited two periods. We had them wait at most 15 ms beyond one, and send at once when a late flush comes.
+  In `FanOutTimerTest`, at a period of 40 ms, the worst wait fell from 99 ms to 74 by the first change, and to at most 58 by both. The cluster's worst key stayed as it was, and the change (24e5781e) was [undone](../bugs/tests/one-seed-judged-a-lossy-rack.md).
 - **Typists moved too slowly** when only those who happened to be in a pause were advised. A tenth were left after 25 s. Advice now waits up to 3 s for the pause.
 - **Laptops ignored 94 of 239 pieces of advice** in a calm simulated cluster, because they thought their node overdue at that moment. With 10 s before a laptop was asked again,
   a few kept five extra nodes following for a minute. They are now asked again after 3 s.

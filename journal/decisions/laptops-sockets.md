@@ -1,7 +1,7 @@
 # Laptops' sockets have threads of their own, and a turn crosses to them once
 
 On a node with two cores or more, no client's socket is on the core's thread, and all that a turn sends crosses to an I/O thread in one set of arrays.
-A crowd has no groups: every reader is still checked for every batch, because that costs a fifth of what its packet does and leaves nothing to forget.
+A crowd has no groups: every reader is still checked for every batch, because that costs far less than its packet does and leaves nothing to forget.
 
 ## The problem
 
@@ -32,6 +32,20 @@ And with 20,000 files, a third went to connections that had not signed in, so si
 - **A typist's own keys wait for her next acknowledgement**, for at most 250 ms. She needs them only for their receipts and her table of authors.
   On a busy node they followed `Saved` in a packet of their own, which was one of the three packets that a key cost.
 - **Limits.** A fifth of the files go to connections that have not signed in, and a node takes up to 49,152 laptops, or one for each 32 kB of heap.
+
+## What it gained
+
+One I/O thread served 500 plain sockets, with a stand-in for the core's decisions. These are for each message, in three runs of 150,000 on a busy machine.
+
+| | Core, µs | Core, bytes allocated | I/O thread, µs | I/O thread, bytes allocated |
+| --- | --: | --: | --: | --: |
+| A write to a crowd, before | 0.47 to 0.50 | 85 | 9.9 to 10.3 | 17 |
+| After | 0.41 to 0.44 | 17 | 9.7 to 10.5 | 1 |
+| A read of 40 bytes, before | 1.6 | 170 | 10.9 to 11.8 | 197 to 200 |
+| After | 1.3 to 1.6 | 155 | 10.0 to 13.6 | 99 to 114 |
+
+So a write makes a sixth of the garbage, and a read 70%. **The processor time did not clearly change**, since it is the kernel's. What a read still allocates on the core
+is its place in the `FairQueue`. The typist's own keys were not counted alone: the one packet in three is from a profile of `capacity` before nodes had a beat.
 
 ## What was not built
 

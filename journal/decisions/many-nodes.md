@@ -1,5 +1,7 @@
 # What a key costs on many nodes
 
+Crowds have since been [gathered again, on at least nine nodes](crowd-nodes.md). This entry is as it was written.
+
 A crowd stays spread over all nodes: gathering it on a few triples took the desk from about 15.5 cores to 14, but made fifty backlogs
 [five times slower](merging.md#gathering-crowds-is-the-cause), so we removed it. **The target of 6 cores is missed**, and batching that reached 9 with gathering is not turned on.
 

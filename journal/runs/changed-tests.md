@@ -1394,3 +1394,13 @@ The first four were read, and not run, by an engineer who had not written them.
 | `LaptopStandbyTest` expects one `More` for each of twelve slow keys, where it allowed four to seven | **Looser**, with no second reader. The budget that it tested [is gone](../decisions/failover-states.md). |
 | `LaptopFailsOverTest` expects eight racing dials after 12 s, and not four after 8 s | No second reader. The limit was raised for Chromium, and the rest of the test is the same. |
 | `HostileInputTest` sends a header of 33,000 bytes, and not 20,000 | No second reader. The limit rose from 8 KB to 32 KB. |
+
+## Three tests after the export, the laptop's format and a late flush
+
+An independent reader judged these by reading alone.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `RestrictedStoryTest` | It expects an export to be audited as "story". | As strict. |
+| `UpgradeTest` | It names the laptop folder's new format. | As strict. |
+| `StandInTest` | Fifteen seeds were to replace one. | **Refused as looser.** The one seed stays, and [the product's change was undone](../bugs/tests/one-seed-judged-a-lossy-rack.md). |
