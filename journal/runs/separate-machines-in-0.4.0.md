@@ -10,3 +10,41 @@ One machine of 32 cores can drive five desks at most, and the full-size fault ru
 3. Do copies match within five seconds at full size after a blackout or a lost disk, now that a home [catches up by bytes](../decisions/catching-up-by-bytes.md)?
 
 The smallest cluster for these is the brief's 30 nodes, with four cores each because the network takes about as much CPU as the node. Ten load machines of eight cores were just too few for a valid run, so there are twelve.
+
+The machines' network is a tunnel, which took 0.7 to 1 core on each node. Their hosts withheld between 1% and 43% of a node's processor time, and up to 58% of a load machine's.
+So every figure here is worse than a real rack would give, and the floor shows by how much.
+
+## Ten desks, at c6f06538
+
+This is one run of `bench election --case desks --warm-up 60 --seconds 120 --seed 5101`, with search awake and stories of full size. [Its JSON](../../trials/results/separate-machines/election-1.json) is kept.
+All 42,582 keys a second were saved, nobody was refused, and every copy was equal. **The target is missed by far**, and the run is void, since the generator was 13.6 ms late.
+
+| | p50, ms | p99, ms | Worst, ms |
+| --- | --: | --: | --: |
+| Hot stories, saved | 98 | 1,323 | 4,809 |
+| Hot stories, seen | 450 | 1,690 | 4,045 |
+| Other stories, saved | 100 | 835 | 3,895 |
+| Other stories, seen | 133 | 1,222 | 4,094 |
+| The floor | 10 | 127 | |
+
+The nodes used 39 cores, or 919 µs and 58 kB for each key. No core thread was over 60% busy. So the wait was not for the nodes' own work, as we had guessed it was in 0.3.0. The profiles and metrics showed four things.
+
+- **Crowds were not gathered.** A node saved 9,100 edits a second for 1,350 of its own, so each hot story was followed by about 24 of the 30 nodes. Laptops moved 37,783 times.
+- **The shedder took withheld time for overload.** Two nodes whose hosts withheld a third of their time made their laptops wait 1.5 s between offers. That is the p99.
+- **Search took 22% of the nodes' CPU**, two thirds of it for one story list a second.
+- **A node sent 10,000 packets a second**, and asked for pledges 188 times a second, because third votes were late.
+
+## Faults at full size, at c6f06538
+
+Twelve `faults load`s typed for 440 s, with 4,200 laptops, TLS and seeds 5230 to 5241. The first had 680 laptops, and 150 typists in its hot story. Only the rounds that had been slowest were played.
+Nothing was lost, and every promise held but one: **FIVE_SECONDS was broken after both blackouts.**
+
+| Fault, of about 10 s | Last copy matched in the first load, s | In the other eleven, s | Stories late |
+| --- | --: | --: | --: |
+| One node loses power, and its disk is empty | 1.4 | 1.5 | 0 |
+| All 30 lose power | **7.8** | **5.7** | 21 |
+| All 30 lose power, and one disk is empty | **9.9** | **9.3** | 89 |
+| A rack is cut off | 0.7 | 1.4 | 0 |
+| A rack is killed | 3.4 | 2.4 | 0 |
+
+The byte copier mended the round with one empty disk, which had taken 6.8 s. It did not mend the blackouts: nearly every node still took 3 to 5 s from listening to catching up.
