@@ -204,6 +204,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The promises of 0.3.0 against those of 0.2.0](runs/promises-compared.md)
 - [The five seconds after restarts, in 0.3.0](runs/restarts-in-0.3.0.md)
 - [The rules of 0.4.0, tried on real processes](runs/rules-tried-in-0.4.0.md)
+- [Ten desks and the full-size fault run, on the way to 0.4.0](runs/separate-machines-in-0.4.0.md)
 - [Questions for separate machines](runs/separate-machines.md)
 - [Upgrading a used cluster, and first use](runs/upgrade-and-first-use.md)
 
@@ -829,6 +830,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A slow clock kept a reply from being the last word](bugs/search/a-slow-clock-lost-the-last-word.md)
 - [A story that was copied back stayed out of one home's lists](bugs/search/a-story-that-was-copied-back-stayed-unlisted.md)
 - [A word straight after a colon or a full stop was not found](bugs/search/a-word-after-a-colon-was-not-found.md)
+- [An import took a story's summary, and split its formulas](bugs/search/an-import-took-the-summary.md)
 - [Archived stories used up the limit of a list](bugs/search/archived-stories-used-up-the-limit.md)
 - [Lists are partial for a minute when 1,200 editors arrive at once (open)](bugs/search/arriving-editors-make-lists-partial.md)
 - [A whole answer could have a big story in its old state](bugs/search/big-story-listed-in-its-old-state.md)

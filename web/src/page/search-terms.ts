@@ -47,8 +47,13 @@ export function termOf(word: string): string {
   return SHORT_WORD.test(plain) ? plain.replace(SHORT_WORD, "$1e") : stemmer(plain);
 }
 
+const QUOTES = '"“”„«»‹›「」『』';
+
 /** One word or phrase of a search, with the minus sign that rules it out, if any. */
-const PART = /(-(?=(?:(?!\p{Pd})[\p{P}\p{S}])*[\p{L}#@"“”]))?(?:["“”][^"“”]*["“”]?|[^\s"“”]+)/gu;
+const PART = new RegExp(
+  String.raw`(-(?=(?:(?!\p{Pd})[\p{P}\p{S}])*[\p{L}#@${QUOTES}]))?(?:[${QUOTES}][^${QUOTES}]*[${QUOTES}]?|[^\s${QUOTES}]+)`,
+  "gu",
+);
 
 /** A search without what it rules out. */
 export function wantedIn(searched: string): string {

@@ -45,3 +45,7 @@ test.each([
 test("a minus sign rules out a word that begins with a sign, but not a figure", () => {
   expect(ruledOutIn("-#MeToo -@ana -$TSLA -$5 -.5 --and")).toEqual(["-#MeToo", "-@ana", "-$TSLA"]);
 });
+
+test("any language's quotation marks make a phrase", () => {
+  expect(ruledOutIn("-„die Wahl“ -« le vote » Ayr")).toEqual(["-„die Wahl“", "-« le vote »"]);
+});

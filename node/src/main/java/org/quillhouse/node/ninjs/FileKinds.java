@@ -25,8 +25,10 @@ public final class FileKinds {
           new Kind("a Word file or another archive", "PK\\x03\\x04|\\xD0\\xCF\\x11\\xE0"),
           new Kind("a PDF file", "%PDF-"),
           new Kind("an RTF file", "\\{\\\\rtf"),
-          new Kind("XML, such as NewsML-G2", "<\\?xml|<news(?:Item|Message)\\b"),
           new Kind("a web page", "<!doctype html|<html\\b"),
+          new Kind(
+              "XML, such as NewsML-G2",
+              "<\\?xml|<news(?:Item|Message)\\b|\\s*+<[\\w:]++[^<>]*+>\\r?\\n\\s*+<[\\w:]"),
           new Kind(
               "an e-mail",
               "(?:From [^\\r\\n]*+\\r?\\n)?"

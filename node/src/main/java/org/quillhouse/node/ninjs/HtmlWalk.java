@@ -12,6 +12,7 @@ import org.jsoup.nodes.Document;
 import org.jsoup.nodes.Element;
 import org.jsoup.nodes.Node;
 import org.jsoup.nodes.TextNode;
+import org.jsoup.parser.Parser;
 import org.jsoup.select.NodeFilter;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.ninjs.StyledLines.Gap;
@@ -23,12 +24,21 @@ import org.quillhouse.text.format.Style;
 final class HtmlWalk implements NodeFilter {
   private static final Set<String> UNSHOWN =
       names(
-          "script style template noscript title img picture svg video audio iframe object embed canvas select textarea input button annotation");
+          "script style template noscript title img picture svg video audio iframe object embed canvas select textarea input button annotation annotation-xml mphantom");
 
-  /// Any other element is taken for a block, since a needless break is safer than joined figures.
+  private static final Set<String> BLOCKS =
+      names(
+          "address article aside blockquote body br caption center dd details dialog dir div dl dt fieldset figcaption figure footer form h1 h2 h3 h4 h5 h6 header hgroup hr legend li listing main menu nav ol p pre search section summary table tbody td tfoot th thead tr ul xmp");
+
+  /// An element that is neither is on the line in running text, as NITF's `org` is, and else a
+  /// block, as its `hl1` is.
   private static final Set<String> INLINE =
       names(
           "a abbr b bdi bdo big cite code data del dfn em font i ins kbd label mark nobr q s samp small span strike strong sub sup time tt u var wbr");
+
+  /// The parts of a formula that read from left to right.
+  private static final Set<String> PLAIN_MATH =
+      names("math semantics mrow mstyle mpadded mspace mi mn mo ms mtext mfrac msup msub msqrt");
 
   /// Those that lose nothing, but for their attributes.
   private static final Set<String> KEPT =
@@ -52,6 +62,7 @@ final class HtmlWalk implements NodeFilter {
     IntUnaryOperator spelling = IntUnaryOperator.identity();
     boolean keepsSpaces;
     boolean isStruck;
+    boolean isInSymbolFont;
 
     /// Inside a cell or an item, which must stay one line.
     boolean isOneLine;
@@ -63,6 +74,8 @@ final class HtmlWalk implements NodeFilter {
     Gap gap = Gap.NONE;
     String closing = "";
     boolean mayMoveDigits;
+    boolean isRunningText;
+    boolean hasHadChild;
 
     Scope inner() {
       var inner = new Scope();
@@ -70,6 +83,7 @@ final class HtmlWalk implements NodeFilter {
       inner.spelling = spelling;
       inner.keepsSpaces = keepsSpaces;
       inner.isStruck = isStruck;
+      inner.isInSymbolFont = isInSymbolFont;
       inner.isOneLine = isOneLine;
       inner.list = list;
       inner.table = table;
@@ -115,7 +129,11 @@ final class HtmlWalk implements NodeFilter {
   @Override
   public FilterResult head(Node node, int depth) {
     if (node instanceof TextNode text) {
-      text.getWholeText().codePoints().forEach(this::onCharacter);
+      if (!text.isBlank() || !isMath(text.parent())) {
+        text.getWholeText().codePoints().forEach(this::onCharacter);
+      }
+    } else if (node.nameIs("rp")) {
+      return FilterResult.SKIP_ENTIRELY;
     } else if (node instanceof Element element) {
       var css = new InlineCss(element);
       if (UNSHOWN.contains(element.normalName()) || css.hides()) {
@@ -153,7 +171,8 @@ final class HtmlWalk implements NodeFilter {
         && (!scope.keepsSpaces || (character == '\t' && scope.styles.containsKey(Style.ROW)))) {
       out.ask(Gap.SPACE, scope.styles);
     } else {
-      int spelled = scope.spelling.applyAsInt(character);
+      int spelled =
+          scope.spelling.applyAsInt(scope.isInSymbolFont ? SymbolFont.shown(character) : character);
       if (isAtDoubtfulEdge && !isExported && Character.isDigit(spelled) && out.endsWithDigit()) {
         drop.accept("how touching figures were drawn, so [?] is between them");
         add("[?]", scope);
@@ -174,8 +193,15 @@ final class HtmlWalk implements NodeFilter {
     if (element.hasAttr("style")) {
       drop.accept("styles other than bold, italic and superscript");
     }
-    if (!INLINE.contains(name) || css.makesBlock()) {
+    boolean isInline = INLINE.contains(name) || (outer.isRunningText && !BLOCKS.contains(name));
+    scope.isRunningText =
+        isInline || name.matches("p|h[1-6]|li|t[dh]|math|ruby") || !element.ownText().isEmpty();
+    if (!isInline || css.makesBlock()) {
       enterBlock(element, outer, scope);
+    }
+    css.font().ifPresent(it -> scope.isInSymbolFont = it.equals("symbol"));
+    if (isMath(element)) {
+      enterMath(element, outer, scope);
     }
     scope.mayMoveDigits =
         !ON_THE_LINE.contains(name) || element.hasAttr("class") || element.hasAttr("style");
@@ -198,8 +224,43 @@ final class HtmlWalk implements NodeFilter {
       moveOffTheLine(element, LOWERED, "_(", scope);
     } else if (name.equals("q")) {
       wrap(element, "“", "”", scope);
+    } else if (name.equals("rt")) {
+      wrap(element, "(", ")", scope);
     } else if (name.equals("figcaption")) {
       wrap(element, "[Picture caption: ", "]", scope);
+    }
+  }
+
+  private static boolean isMath(@Nullable Element element) {
+    return element != null && element.tag().namespace().equals(Parser.NamespaceMathml);
+  }
+
+  /// A layout with no usual spelling is named, with its parts in their order.
+  private void enterMath(Element element, Scope outer, Scope scope) {
+    String name = element.normalName();
+    Element parent = element.parent();
+    String within = parent != null && isMath(parent) ? parent.normalName() : "math";
+    boolean isFirst = !outer.hasHadChild;
+    outer.hasHadChild = true;
+    if (within.equals("mfrac")) {
+      add(isFirst ? "" : "/", outer);
+    } else if (!isFirst && !PLAIN_MATH.contains(within)) {
+      add(",", outer);
+      out.ask(Gap.SPACE, outer.styles);
+    }
+    if (!isFirst && within.equals("msup")) {
+      moveOffTheLine(element, RAISED, "^(", scope);
+    } else if (!isFirst && within.equals("msub")) {
+      moveOffTheLine(element, LOWERED, "_(", scope);
+    } else if (within.matches("mfrac|msup|msub") && !name.matches("mn|mi")) {
+      wrap(element, "(", ")", scope);
+    }
+    if (name.equals("mfrac") && out.endsWithDigit()) {
+      out.ask(Gap.SPACE, outer.styles);
+    } else if (name.equals("msqrt")) {
+      wrap(element, "√(", ")", scope);
+    } else if (!PLAIN_MATH.contains(name)) {
+      wrap(element, "[" + name + ": ", "]", scope);
     }
   }
 

@@ -13,6 +13,9 @@ final class InlineCss {
 
   InlineCss(Element element) {
     isMarkedHidden = element.hasAttr("hidden");
+    if (element.nameIs("font")) {
+      declared.put("font-family", element.attr("face").toLowerCase(Locale.ROOT));
+    }
     for (String declaration : element.attr("style").toLowerCase(Locale.ROOT).split(";", 200)) {
       String[] parts = declaration.split(":", 2);
       if (parts.length == 2) {
@@ -35,6 +38,12 @@ final class InlineCss {
 
   boolean isAligned(String how) {
     return of("vertical-align").equals(how) || of("font-variant-position").equals(how);
+  }
+
+  /// Its first choice, in lower case. Empty if it has its parent's.
+  Optional<String> font() {
+    return Optional.of(of("font-family").split(",", 2)[0].replaceAll("[\"']", "").strip())
+        .filter(it -> !it.isEmpty());
   }
 
   boolean isItalic() {

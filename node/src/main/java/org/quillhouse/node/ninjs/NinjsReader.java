@@ -94,7 +94,7 @@ public final class NinjsReader {
         set(name, value.asString());
       }
       case "headlines" -> readHeadlines(objectsIn(name, value));
-      case "bodies" -> objectsIn(name, value).forEach(this::readBody);
+      case "bodies" -> readBodies(objectsIn(name, value));
       case "subjects" -> objectsIn(name, value).forEach(this::readSubject);
       case "descriptions" -> objectsIn(name, value).forEach(this::readDescription);
       default ->
@@ -107,7 +107,7 @@ public final class NinjsReader {
 
   private void readHeadlines(List<JsonNode> headlines) {
     headlines.stream()
-        .filter(it -> it.path("role").asString("").equals("main"))
+        .filter(it -> roleOf(it).equals("main"))
         .findFirst()
         .or(() -> headlines.stream().findFirst())
         .ifPresent(main -> {
@@ -115,6 +115,26 @@ public final class NinjsReader {
           set("headline", isHtml(main) ? HtmlReader.wordsOf(value, reserve, this::drop) : value);
         });
     dropUnless(headlines.size() <= 1, "headlines but the main one");
+  }
+
+  /// The story's own role is `main`, or else none, or else the only one. Another may be a summary.
+  private void readBodies(List<JsonNode> bodies) {
+    List<String> roles = bodies.stream().map(NinjsReader::roleOf).distinct().toList();
+    String own = roles.contains("main") ? "main" : roles.size() == 1 ? roles.getFirst() : "";
+    check(
+        roles.isEmpty() || roles.contains(own),
+        "The bodies have several roles. Give the story's own the role main.");
+    for (JsonNode body : bodies) {
+      if (roleOf(body).equals(own)) {
+        readBody(body);
+      } else {
+        drop("a body with " + (roleOf(body).isEmpty() ? "no role" : "the role " + roleOf(body)));
+      }
+    }
+  }
+
+  private static String roleOf(JsonNode text) {
+    return text.path("role").asString("");
   }
 
   private void readBody(JsonNode body) {

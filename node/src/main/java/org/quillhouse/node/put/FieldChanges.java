@@ -152,7 +152,11 @@ record FieldChanges(JsonNode body) {
         value.length() <= maxLength
             && Unicode.isWellFormed(value)
             && value.chars().noneMatch(Character::isISOControl),
-        "The " + name + " is one line of at most " + maxLength + " characters.");
+        "The "
+            + name
+            + " is one line of at most "
+            + maxLength
+            + " characters, and no control character.");
     switch (value.isEmpty() ? "" : name) {
       case "urgency" -> check(value.matches("[1-9]"), "The urgency is from 1 to 9.");
       case DeskFields.LANGUAGE ->

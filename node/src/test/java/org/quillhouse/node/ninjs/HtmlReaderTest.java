@@ -35,6 +35,16 @@ class HtmlReaderTest {
           10<sup>6</sup> litres of CO<sub>2</sub>, 2<sup>n</sup> => <p>10⁶ litres of CO₂, 2^(n)</p>
           the 21<sup>st</sup> m<sup>2</sup> => <p>the 21<sup>st</sup> m<sup>2</sup></p>
           $19<small>99</small> and <b>12</b>50 => <p>$19[?]99 and <strong>12</strong>50</p>
+          <p>It rose 3<math><mfrac><mn>1</mn><mn>2</mn></mfrac></math> points. => <p>It rose 3 1/2 points.</p>
+          <math><mfrac><mrow><mn>1</mn><mo>+</mo><mn>5</mn></mrow> <mn>2</mn></mfrac></math> => <p>(1+5)/2</p>
+          Some <math><msup><mn>10</mn><mn>6</mn></msup><mo>+</mo><msqrt><mn>2</mn></msqrt></math> => <p>Some 10⁶+√(2)</p>
+          <math><mroot><mn>8</mn><mn>3</mn></mroot></math> => <p>[mroot: 8, 3]</p>
+          Shares of <org>Acme</org> fell in <st1:place>Paris</st1:place>. => <p>Shares of Acme fell in Paris.</p>
+          <p><num>19</num><num>99</num> => <p>19[?]99</p>
+          <hl1>Toll rises</hl1><byline>By Ana</byline> => <p>Toll rises</p><p>By Ana</p>
+          <p><ruby>東京<rp>(</rp><rt>とうきょう</rt><rp>)</rp></ruby>で => <p>東京(とうきょう)で</p>
+          10 <font face="Symbol">m</font>g <span style='font-family:"Symbol",serif'>&#xF0B3; 5</span> => <p>10 μg ≥ 5</p>
+          <font face=symbol>D<font face=Arial>T</font></font> => <p>ΔT</p>
           <s> £40 </s>£25 => <p>[struck out: £40] £25</p>
           <span style="text-decoration: line-through">not</span> guilty => <p>[struck out: not] guilty</p>
           He is <span hidden>not </span><q>guilty</q> => <p>He is “guilty”</p>

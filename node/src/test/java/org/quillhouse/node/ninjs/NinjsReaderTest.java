@@ -10,6 +10,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.StoryState;
@@ -64,6 +65,8 @@ class NinjsReaderTest {
           {'title':'Toll'} => none of the properties
           {'by':'Ana','embargoed':'2099-01-01T00:00:00Z'} => ninjs 1 or 2
           {'by':'Ana','bodies':[{'contentType':'application/nitf+xml','value':'<p/>'}]} => text/plain or text/html
+          {'bodies':[{'role':'summary','value':'Short'},{'role':'main','contentType':'application/nitf+xml','value':'<p/>'}]} => text/plain or text/html
+          {'bodies':[{'role':'summary','value':'Short'},{'role':'full','value':'Whole'}]} => the role main
           {'bodies':'Toll'} => a list of objects
           {'versionCreated':'yesterday'} => times such as
           {'pubStatus':'killed'} => usable, withheld or canceled
@@ -74,6 +77,20 @@ class NinjsReaderTest {
     assertThatThrownBy(() -> read(json(item)))
         .isInstanceOf(HttpProblem.class)
         .hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'role':'main','contentType':'text/html'", "'role':'main'", "'x':1"})
+  void aSummaryIsNeverTakenForTheStory(String ofStory) {
+    NinjsReader.Read read =
+        read(
+            json(
+                "{'bodies':[{'role':'summary','contentType':'text/html','value':'Short'},{"
+                    + ofStory
+                    + ",'value':'Whole'}]}"));
+
+    assertThat(read.story().body().text()).isEqualTo("Whole");
+    assertThat(read.dropped()).containsExactly("a body with the role summary");
   }
 
   @Test
@@ -122,6 +139,8 @@ class NinjsReaderTest {
   void aFileThatIsSentByMistakeIsNamedAndAStoryThatQuotesOneIsNot() {
     assertThat(kindOf("PK\3\4\24\0")).contains("Word");
     assertThat(kindOf("\u00ef\u00bb\u00bf<?xml version='1.0'?><newsItem>")).contains("NewsML-G2");
+    assertThat(kindOf("<contentMeta>\n  <located qcode='a'>")).contains("NewsML-G2");
+    assertThat(kindOf("<Embargoed> until noon")).isEmpty();
     assertThat(kindOf("Received: by a\r\n\tfor b\r\nFrom: Ana\r\n\r\nToll")).contains("e-mail");
     assertThat(kindOf("From: Ana\nTo: desk\nSubject: Toll\n\nTwelve")).contains("e-mail");
     assertThat(kindOf("From: Ayr\nTo: Oban\n\nSubject: ferries")).isEmpty();

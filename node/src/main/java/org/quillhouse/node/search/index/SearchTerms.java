@@ -61,11 +61,14 @@ final class SearchTerms {
 
   static final Analyzer ANALYZER = analyzer();
 
+  /// Any of them opens a phrase, and any closes it, since languages pair them in every way.
+  private static final String QUOTATION_MARKS = "\"“”„«»‹›「」『』";
+
   private static final Pattern PART =
       Pattern.compile(
-          "(-(?=[\\p{P}\\p{S}&&\\P{Pd}]*[\\p{L}#@\"“”]))?"
-              + "([\"“”][^\"“”]*[\"“”]?|[^\\s\\p{Z}\"“”]+)");
-  private static final String QUOTATION_MARKS = "\"“”";
+          "(-(?=[\\p{P}\\p{S}&&\\P{Pd}]*[\\p{L}#@%1$s]))?([%1$s][^%1$s]*[%1$s]?|[^\\s\\p{Z}%1$s]+)"
+              .formatted(QUOTATION_MARKS));
+  private static final Pattern LONG_FIGURE = Pattern.compile("[1-9][0-9]{3,14}");
   private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
   private static final int EXCERPT_CHARS = 200;
   private static final int LEAD_IN_CHARS = 50;
@@ -120,6 +123,13 @@ final class SearchTerms {
         List<Word> words = wordsIn(part.group(2), field);
         if (!words.isEmpty()) {
           inAny.add(phraseOf(words, field, isExact), Occur.SHOULD);
+        }
+        if (LONG_FIGURE.matcher(part.group(2)).matches() && !field.equals(fieldFor(""))) {
+          // Most other languages set thousands apart by a full stop or a space.
+          for (String separator : List.of(".", " ")) {
+            String grouped = part.group(2).replaceAll("(?<=.)(?=(...)+$)", separator);
+            inAny.add(phraseOf(wordsIn(grouped, field), field, true), Occur.SHOULD);
+          }
         }
       }
       BooleanQuery query = inAny.build();

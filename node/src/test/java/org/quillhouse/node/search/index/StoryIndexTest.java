@@ -225,6 +225,29 @@ final class StoryIndexTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"„die Wahl“", "»die Wahl«", "« die Wahl »", "”die Wahl”", "「die Wahl」"})
+  void anyLanguagesQuotationMarksMakeAPhrase(String sought) throws IOException {
+    try (var index = open()) {
+      put(index, "phrase", Map.of("language", "de"), "Vor die Wahl", Set.of(), Set.of());
+      put(index, "apart", Map.of("language", "de"), "Die knappe Wahl", Set.of(), Set.of());
+
+      assertThat(find(index, sought)).containsExactly("phrase");
+      assertThat(find(index, "-" + sought)).containsExactly("apart");
+    }
+  }
+
+  @Test
+  void aFigureIsFoundAsItsStorysLanguageGroupsIt() throws IOException {
+    try (var index = open()) {
+      put(index, "german", Map.of("language", "de"), "1.200 Tote", Set.of(), Set.of());
+      put(index, "french", Map.of("language", "fr"), "1\u202f200 morts", Set.of(), Set.of());
+      put(index, "decimal", Map.of("language", "en"), "1.200 per cent", Set.of(), Set.of());
+
+      assertThat(find(index, "1200")).containsExactlyInAnyOrder("german", "french");
+    }
+  }
+
   @Test
   void anotherLanguagesEndingsDoNotCountAndAChangeOfLanguageDoes() throws IOException {
     try (var index = open()) {
