@@ -660,7 +660,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A key waited for a minute behind big stories in which nobody typed](bugs/five-seconds/a-key-waited-behind-idle-big-stories.md)
 - [On full processors a kill misses its second (partly open)](bugs/five-seconds/a-kill-misses-its-second.md)
 - [A long past kept a short story from being read](bugs/five-seconds/a-long-past-kept-a-short-story-from-being-read.md)
-- [A rack that loses packets sometimes delays a key (open)](bugs/five-seconds/a-lossy-rack-delays-keys.md)
+- [A rack that loses packets sometimes delayed a key](bugs/five-seconds/a-lossy-rack-delays-keys.md)
 - [A page on a slow line never caught up](bugs/five-seconds/a-page-on-a-slow-line-never-caught-up.md)
 - [A paste on a slow line was sent five to eight times](bugs/five-seconds/a-paste-on-a-slow-line-was-sent-many-times.md)
 - [A read was forgotten when its node joined or left the shard](bugs/five-seconds/a-read-was-forgotten-when-its-shard-moved.md)

@@ -135,6 +135,7 @@ export class StandbyWatch {
     switch (reply.kind) {
       case "edits":
         this.#expectedAtMillis = -Infinity;
+        this.#standby.failover.watches.streamedAtMillis = now;
         this.#stream.applyFromStandby(reply.batch, reply.tags, () => this.#onGap());
         return;
       case "suspected":

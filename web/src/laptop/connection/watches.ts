@@ -1,4 +1,5 @@
 import type { Clock } from "../clock";
+import { Protocol } from "../protocol/protocol";
 import type { Deadlines } from "./deadlines";
 import type { NodeConnection, Stream } from "./node-connection";
 import { StandbyWatch } from "./standby-watch";
@@ -12,6 +13,8 @@ export class Watches {
   isLate = false;
   /** When the standby last acknowledged keys. */
   savedAtMillis = -Infinity;
+  /** When it last sent edits. */
+  streamedAtMillis = -Infinity;
 
   readonly #clock: Clock;
   readonly #deadlines: Deadlines;
@@ -37,8 +40,12 @@ export class Watches {
     const watchesAll = isStaying && streams.length <= MAX_WATCHED_STORIES;
     let nextAt = Infinity;
     this.isLate = current.isClosed;
+    // A download excuses a late answer, so that a slow line is spared a second stream. That is no
+    // reason once the standby is sending one.
+    const isStoodIn = this.streamedAtMillis >= now - Protocol.STAND_IN_MILLIS;
     for (const stream of streams) {
-      const since = current.afterDownload(stream.waitingSinceMillis);
+      const { waitingSinceMillis } = stream;
+      const since = isStoodIn ? waitingSinceMillis : current.afterDownload(waitingSinceMillis);
       let watch = this.#watches.get(stream);
       if (!watch?.isGoodFor(standby)) {
         this.end(stream);

@@ -132,6 +132,7 @@ final class Subscription implements NodeConnection.Stream {
   private long offeredAtMillis = Long.MIN_VALUE / 2;
   private long toldBusyAtMillis = Long.MIN_VALUE / 2;
   private int refusals;
+  private long savedByStandbyAtMillis = Long.MIN_VALUE;
   private boolean caughtUp;
   private boolean refused;
   private boolean offerScheduled;
@@ -248,18 +249,33 @@ final class Subscription implements NodeConnection.Stream {
 
   @Override
   public boolean needsOwnNode() {
-    return !isOrdinary() || inFlightWeight >= BULK_WEIGHT;
+    return !isOrdinary() || isUploading();
   }
 
   @Override
   public List<Edit> unacknowledgedKeys() {
-    boolean areKeys = !inFlight.isEmpty() && inFlightWeight < BULK_WEIGHT;
-    return areKeys && refusals == 0 && isOrdinary() ? oldestUnacknowledged() : List.of();
+    boolean isTurnedDown = refusals > 0 && !isStoodIn();
+    return inFlight.isEmpty() || needsOwnNode() || isTurnedDown
+        ? List.of()
+        : oldestUnacknowledged();
+  }
+
+  /// Whether the standby has lately saved keys.
+  private boolean isStoodIn() {
+    return savedByStandbyAtMillis >= clock.nowMillis() - Protocol.STAND_IN_MILLIS;
+  }
+
+  /// Whether more than keys awaits an acknowledgement. Keys that a late node has let pile up are
+  /// still keys, if the standby has saved most of them.
+  private boolean isUploading() {
+    return inFlightWeight >= BULK_WEIGHT
+        && (!isStoodIn() || EditLists.weight(unacknowledgedUpTo(2 * BULK_WEIGHT)) >= BULK_WEIGHT);
   }
 
   /// The offers stay in flight, since this subscription's own node still owes its answer.
   @Override
   public void onSavedByStandby(List<Reply.Ack> acks) {
+    savedByStandbyAtMillis = clock.nowMillis();
     for (Reply.Ack ack : acks) {
       var author = new Author(context.settings().user(), ack.nonce());
       localStory.stored().unsavedEdits().onAcknowledged(author, ack.count());
@@ -428,11 +444,16 @@ final class Subscription implements NodeConnection.Stream {
     }
   }
 
-  /// Whole transactions, and no more than one offer.
-  private List<Edit> oldestUnacknowledged() {
+  /// The oldest edits that neither node has acknowledged.
+  private List<Edit> unacknowledgedUpTo(int weight) {
     var from = localStory.stored().unsavedEdits().firstUnacknowledged();
     from.keySet().removeIf(author -> !localStory.stored().mayOffer(author));
-    List<Edit> edits = history().lackingOf(from, BULK_WEIGHT);
+    return history().lackingOf(from, weight);
+  }
+
+  /// Whole transactions, and no more than one offer.
+  private List<Edit> oldestUnacknowledged() {
+    List<Edit> edits = unacknowledgedUpTo(BULK_WEIGHT);
     int end = 0;
     while (end < edits.size()
         && Transactions.isWhole(edits.subList(end, Transactions.endIndex(edits, end)))) {
@@ -734,9 +755,7 @@ final class Subscription implements NodeConnection.Stream {
 
   /// A node takes pages from each user in turn, so the next may be a while.
   private boolean isPageOfBacklog(Author author, int count) {
-    return inFlightWeight >= BULK_WEIGHT
-        && offered.containsKey(author)
-        && count > acknowledged(author);
+    return isUploading() && offered.containsKey(author) && count > acknowledged(author);
   }
 
   private boolean isAcknowledged(Offer offer) {

@@ -137,6 +137,7 @@ final class StandbyWatch {
       }
       case Reply.Edits edits -> {
         expectedAtMillis = Long.MIN_VALUE;
+        failover.watches.onStreamed();
         if (!stream.applyFromStandby(edits.batch(), edits.tags())) {
           onGap(now);
         }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.protocol.Protocol;
 
 /// The [StandbyWatch] of each story on the current connection, and what they show together.
 final class Watches {
@@ -16,6 +17,7 @@ final class Watches {
   private final Deadlines deadlines;
   private final Map<NodeConnection.Stream, StandbyWatch> watches = new LinkedHashMap<>(2);
   private long savedAtMillis = Long.MIN_VALUE;
+  private long streamedAtMillis = Long.MIN_VALUE;
   private boolean isLate;
 
   Watches(Clock clock, Deadlines deadlines) {
@@ -37,6 +39,15 @@ final class Watches {
     savedAtMillis = clock.nowMillis();
   }
 
+  /// Whether the standby has sent edits since then.
+  boolean hasStreamedSince(long millis) {
+    return streamedAtMillis >= millis;
+  }
+
+  void onStreamed() {
+    streamedAtMillis = clock.nowMillis();
+  }
+
   void end(NodeConnection.Stream stream) {
     StandbyWatch watch = watches.remove(stream);
     if (watch != null) {
@@ -52,8 +63,12 @@ final class Watches {
     boolean watchAll = isStaying && current.streams().size() <= MAX_WATCHED_STORIES;
     long nextAt = NEVER;
     isLate = current.isClosed();
+    // A download excuses a late answer, so that a slow line is spared a second stream. That is no
+    // reason once the standby is sending one.
+    boolean isStoodIn = hasStreamedSince(now - Protocol.STAND_IN_MILLIS);
     for (NodeConnection.Stream stream : current.streams()) {
-      long since = current.afterDownload(stream.waitingSinceMillis());
+      long waitingSince = stream.waitingSinceMillis();
+      long since = isStoodIn ? waitingSince : current.afterDownload(waitingSince);
       StandbyWatch watch = watches.get(stream);
       if (watch == null || !watch.isGoodFor(standby)) {
         end(stream);

@@ -11,8 +11,8 @@ import org.quillhouse.sync.node.env.NodeContext;
 /// It works only on demand. After [#expectSign], a peer that is quiet gets a probe, and is
 /// *suspected* if that takes longer than any answer lately has. So a busy peer, whose stalls recur,
 /// is seldom suspected, and one that sends steadily is never even probed. A peer that answers here
-/// but fails its laptops is suspected on their word. A suspicion costs work, and never changes an
-/// answer. For the node's thread.
+/// but fails its laptops is suspected on their word, and so is one that loses packets here. A
+/// suspicion costs work, and never changes an answer. For the node's thread.
 public final class FailureDetector {
   /// A peer is probed after this much quiet for each peer that is being checked, and at least two.
   /// So a node sends at most 250 probes a second, however large the cluster.
@@ -42,6 +42,9 @@ public final class FailureDetector {
 
   /// About how long after the failure that happens.
   private static final int COMPLAINTS_MILLIS = 300;
+
+  /// Longer than a pause for the collector, and a little shorter than TCP's wait to send again.
+  private static final int RESEND_MILLIS = 150;
 
   private static final int LEAST_DISTRUST_MILLIS = 2_000;
   private static final int MOST_DISTRUST_MILLIS = 30_000;
@@ -81,6 +84,7 @@ public final class FailureDetector {
   private long recoveredAtMillis = Long.MIN_VALUE;
   private long warmAtMillis = Long.MIN_VALUE;
   private long distrustedUntilMillis = Long.MIN_VALUE;
+  private long heldUpUntilMillis = Long.MIN_VALUE;
   private long roundTripMillis = NEVER;
   private int complaints;
   private String lastComplainer = "";
@@ -131,7 +135,7 @@ public final class FailureDetector {
     return state == State.SUSPECTING || clock.nowMillis() < recoveredAtMillis;
   }
 
-  /// Whether it is suspected on its laptops' word.
+  /// Whether it is suspected of losing packets.
   private boolean isDistrusted() {
     return clock.nowMillis() < distrustedUntilMillis;
   }
@@ -182,10 +186,13 @@ public final class FailureDetector {
     }
     lastComplainer = user;
     complaints += KEYS_A_COMPLAINT;
-    if (complaints <= 2 * KEYS_A_COMPLAINT) {
-      return;
+    if (complaints > 2 * KEYS_A_COMPLAINT) {
+      complaints = 0;
+      distrust();
     }
-    complaints = 0;
+  }
+
+  private void distrust() {
     long now = clock.nowMillis();
     boolean begins = !isDistrusted();
     if (begins) {
@@ -200,8 +207,18 @@ public final class FailureDetector {
     }
   }
 
+  /// A peer whose answers are held up again and again probably loses its laptops' packets too, at
+  /// other moments. One stall holds up several answers, and counts once.
   void onRoundTrip(long millis) {
     roundTripMillis = Math.min(roundTripMillis, millis);
+    long askedAtMillis = clock.nowMillis() - millis;
+    if (millis - roundTripMillis >= RESEND_MILLIS && askedAtMillis >= heldUpUntilMillis) {
+      boolean recurs = isDistrusted() || askedAtMillis < heldUpUntilMillis + LEAST_DISTRUST_MILLIS;
+      heldUpUntilMillis = clock.nowMillis();
+      if (recurs && !context.isShortOfTime()) {
+        distrust();
+      }
+    }
   }
 
   void onConnectionLost() {
