@@ -183,6 +183,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ## Runs
 
+- [The page, takes, import, erasing and keys, tried as a user](runs/a-desk-tried-in-0.4.0.md)
 - [What the fixes of 0.3.0 cost a keystroke](runs/a-keystroke-in-0.3.0.md)
 - [A keystroke and a kill on the way to 0.4.0](runs/a-keystroke-in-0.4.0.md)
 - [The security review's attacks, run again](runs/attacks-run-again.md)
