@@ -207,7 +207,7 @@ Each of these replaced code that guessed, after a loss, about a request with no 
 
 ## Words
 
-R1, R2 and so on are the rules in [docs/design.md](../docs/design.md), which has the full vocabulary.
+R1, R2 and so on are the rules in [docs/design.md](../docs/maintain/design.md), which has the full vocabulary.
 
 | Word | Meaning |
 | --- | --- |

@@ -23,7 +23,7 @@ A receipt lets a laptop write in another user's name, so its key has to change t
 
 ## What it does not do
 
-The key of checksums cannot change without rewriting every digest and vote. [The manual](../../docs/keys.md#what-a-new-key-does-not-undo) says what that leaves to a thief who also has a valid token.
+The key of checksums cannot change without rewriting every digest and vote. [The manual](../../docs/operate/keys.md#what-a-new-key-does-not-undo) says what that leaves to a thief who also has a valid token.
 
 Nodes still need a rolling restart for new certificates. Only the commands that run for months reread `ca.pem`, and they do so when a handshake fails, so no timer is needed.
 

@@ -11,7 +11,7 @@ All six have the same root. A grant that was taken back and one that stands reac
 
 ## The rule
 
-[R21](../../docs/design.md#r21-access-from-before-a-loss-grants-nothing) has it. Nothing is written at a loss: a record with no stamp is simply older than any.
+[R21](../../docs/maintain/design.md#r21-access-from-before-a-loss-grants-nothing) has it. Nothing is written at a loss: a record with no stamp is simply older than any.
 So the rule needs no step in `restore` that could be interrupted, and it closes the stories of a cluster that an earlier release restored.
 
 ## Options

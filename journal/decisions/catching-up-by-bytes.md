@@ -16,7 +16,7 @@ The third also meant that a story which no node can load kept its shard from bei
 
 ## What was built
 
-[R12](../../docs/design.md#r12-anti-entropy-runs-all-the-time) states the rules.
+[R12](../../docs/maintain/design.md#r12-anti-entropy-runs-all-the-time) states the rules.
 
 | Cause | Change |
 | --- | --- |

@@ -57,4 +57,4 @@ they are, and memory and time are made to follow the characters and pieces that 
 | A root of another text | Bit `40` of the head of an insert at the root: a varint follows in `targetSteps`, 1 for the headline and 2 for the note. |
 | An annotation | Bit `40` of the head of a field. Bit `80` says that it takes an editor's role. One string follows in `text`. |
 
-[docs/encoding.md](../../docs/encoding.md) is the specification.
+[docs/encoding.md](../../docs/integrate/encoding.md) is the specification.

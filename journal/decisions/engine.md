@@ -104,7 +104,7 @@ member in beside one that lagged.
 
 An *old* member that has more than the laggard still relies on being heard by it. To close that gap,
 the newest member would have to choose which of the two may vote, and remember its choice on disk.
-It stays [outside the promises](../../docs/design.md#outside-the-promises).
+It stays [outside the promises](../../docs/maintain/design.md#outside-the-promises).
 
 The price is that with one ZooKeeper host dead and another wiped, moves wait until the dead one is
 back or retired. The limit is that of R11: a rolled-back disk goes unnoticed if a second member is

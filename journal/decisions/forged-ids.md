@@ -50,7 +50,7 @@ Abstaining, pledges and owners were built. The others are reasoned.
 | One owner for each author, claimed when the story is opened | Sound in principle: it is Paxos, with the first phase ahead of time, and two votes would save. It needs a round of fsyncs at each open, at each failover and for each author that was offline; promises that outlive a lost disk; and a rule for two tabs that send one author. Our cheaper form of it [was faster, and failed in the model](#one-owner-for-each-author). |
 | **Three votes, or two pledges** | No more hops while three homes answer, and one more round when one is late. |
 
-R5 in [design.md](../../docs/design.md) has the rules. With three votes, both survivors have X. With
+R5 in [design.md](../../docs/maintain/design.md) has the rules. With three votes, both survivors have X. With
 two pledges, one survivor has a pledge, which the other must yield to.
 
 ## When to ask for pledges

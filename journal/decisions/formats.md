@@ -70,5 +70,5 @@ has tests of its own.
 It does **not** show that a real 0.2.0 will be compatible: that release must run this test against
 the archive of 0.1.0. It migrates no data, since only the folders' numbers change. No browser takes
 part, and no shard moves. Nothing yet raises the version in ZooKeeper, which the first release that
-changes those entries must add. [docs/formats.md](../../docs/formats.md#changing-a-format) lists the
+changes those entries must add. [docs/formats.md](../../docs/maintain/formats.md#changing-a-format) lists the
 bytes that no golden file holds.

@@ -7,7 +7,7 @@ answer.
 
 The rules had been reviewed before there was any code. The sections on R5 are from when two votes
 saved an edit; [three votes or two pledges](forged-ids.md) have since replaced that.
-[docs/design.md](../../docs/design.md) has the rules as they now stand. Holes that a test found are in
+[docs/design.md](../../docs/maintain/design.md) has the rules as they now stand. Holes that a test found are in
 [bugs.md](../bugs/earlier.md).
 
 ## R5: a saved edit could rest on an unsaved one
@@ -167,7 +167,7 @@ A complete newcomer can also have missed the other disk. We reasoned through two
 Passing on second-hand news of incarnations fails, because a later one overwrites the one that
 matters. Trusting a newcomer only after A has met it complete can stop a shard for good when one
 node dies. It takes a disk that returns with its seal, whose bytes are those of a snapshot taken when
-it was removed. So it is the case that [design.md](../../docs/design.md#outside-the-promises) leaves to
+it was removed. So it is the case that [design.md](../../docs/maintain/design.md#outside-the-promises) leaves to
 `restoresSnapshots`. The model finds it with `deaf_newcomer`, and `StaleReportsTest` shows that the
 setting closes it.
 

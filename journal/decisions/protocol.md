@@ -5,7 +5,7 @@ story with its version, is streamed the saved edits that it lacks, and offers it
 runs over WebSocket for laptops and plain TCP between nodes, with our own heartbeats, and any
 message may safely be sent again on a new connection.
 
-[docs/protocol.md](../../docs/protocol.md) is the specification.
+[docs/protocol.md](../../docs/integrate/protocol.md) is the specification.
 
 ## The problem
 

@@ -4,7 +4,7 @@ A node works out the styles that a script's new text should have, and those that
 
 ## The problem
 
-Scripts made no marks, so a style went by where the diff happened to put words. [The rules](../../docs/formatting.md#under-a-script) say what users expect instead.
+Scripts made no marks, so a style went by where the diff happened to put words. [The rules](../../docs/integrate/formatting.md#under-a-script) say what users expect instead.
 
 ## The options
 

@@ -11,7 +11,7 @@ before that.
 ## The problem
 
 A wire system must be able to resume without missing a kill, whatever has failed or moved, in a
-cluster with no leader, no trusted clock and a million stories. [docs/wire.md](../../docs/wire.md) says
+cluster with no leader, no trusted clock and a million stories. [docs/wire.md](../../docs/integrate/wire.md) says
 what it gets. One design was built; the others were dropped on paper, for the reasons given.
 
 ## Where the feed lives

@@ -88,7 +88,7 @@ ba92ee55, seeds 8,000,000 to 8,025,999 passed.
 Seeds 50,000,000 to 50,101,999 **all passed** at commit 1f364de, and again with the same
 fingerprints at 16b51d4. They ran as 30 ranges on 30 machines, in under two minutes: 1.8 billion
 steps and 500 simulated hours. Of them 143 were excused as [outside the
-promises](../../docs/design.md#outside-the-promises): 129 for a rollback that nobody could notice and
+promises](../../docs/maintain/design.md#outside-the-promises): 129 for a rollback that nobody could notice and
 that lost a vote on a disputed id, 12 for a stale read after such a rollback, and 2 for a disk lost
 while a lost home was being replaced. In about 1,300, a forger's own steps were on fewer than two
 disks after a lost vote, which was allowed then and [is not now](forged-ids.md).
@@ -148,7 +148,7 @@ closed.
 ## Planted bugs
 
 Each is a file in `trials/planted`, and the suite now runs them all
-([testing.md](../../docs/testing.md#planted-bugs)). The seed is the first from 0 that fails, at commit
+([testing.md](../../docs/maintain/testing.md#planted-bugs)). The seed is the first from 0 that fails, at commit
 2c144f9.
 
 | Bug | Seed | What fails |
@@ -212,7 +212,7 @@ All replay at b594d31b, but for 91000859, which needs 42f9f8a8.
 | 70018035 | Two homes had pledged step 9, and all three had it on disk. Only a standby knew that, and its stream may begin anywhere. The oracle learns a clone's steps only from what is sent. | The oracle takes the earlier steps from that node, and checks them as if they had been sent. |
 | 91000531, 91000859, 91001672, 91002183 | A node dies for good, and the check cuts off another rack before a home has replaced it as a witness. The other two homes then get nothing witnessed. | Nothing. It is [still open](../bugs/replication/a-rack-cut-off-just-after-a-witness-died.md). |
 
-The last is a stated limit of promise 14, and [no rule can lift it](../../docs/design.md#outside-the-promises). For a while the check started the dead witness before it demanded the answer. [That allowance is gone](simulator-allowances.md#removed).
+The last is a stated limit of promise 14, and [no rule can lift it](../../docs/maintain/design.md#outside-the-promises). For a while the check started the dead witness before it demanded the answer. [That allowance is gone](simulator-allowances.md#removed).
 
 With only those changes and that allowance on top of b594d31b, five of its six seeds pass. 91002183 gets further, and meets [a witness that is a home](../bugs/disks/one-loss-took-a-home-and-its-witness.md) in the stricter check of a power cut.
 

@@ -58,7 +58,7 @@ explicitly.
 This was the first design, and it missed [lost writes](../bugs/disks/a-damaged-log-gave-old-text.md),
 [holes](../bugs/disks/a-store-with-a-hole-stopped-its-node.md), [bad sectors](../bugs/disks/a-bad-sector-stopped-its-node.md)
 and [stories that do not load](../bugs/disks/an-unreadable-story-stopped-its-node.md).
-[The operations guide](../../docs/operations.md#a-damaged-disk) says what a node does now.
+[The operations guide](../../docs/operate/recovering.md#a-damaged-disk) says what a node does now.
 
 | What | What the node does | Why |
 | --- | --- | --- |

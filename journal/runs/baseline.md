@@ -3,7 +3,7 @@
 The baseline is commit **9b1b1ad**, the first at which the whole desk could type, save and watch,
 with the benchmarks to show it. Nothing had been tuned, and later versions are measured against it.
 
-[docs/benchmarks.md](../../docs/benchmarks.md) describes each benchmark. Bold figures missed their
+[docs/benchmarks.md](../../docs/maintain/benchmarks.md) describes each benchmark. Bold figures missed their
 target.
 
 ## `desk`

@@ -123,7 +123,7 @@ The replacement has run with 16 laptops and a story of a million characters, and
 | The simulator runs `cluster recover`, where it ended the run (2d9bffc1) | Stricter: the condition is the same, and every check now follows. The five seconds start again for all shards, not only the stopped one. None of 17,000 seeds took this path, so the suite does not try it. |
 | `FanOutDelayTest` expects 30 ms after saves of 20 (565bf57e) | As strict: still exact, about [a rule that changed on purpose](../decisions/sending-together.md). |
 | `FanOutTimerTest` (565bf57e) | **Too weak**: it passed with every flush ignored, since a lull after its warm-up put the nodes in step. The lull is gone, the limits are the same, and it now fails without flushes. Which home leads is decided by the test's own stand-in, so it does not check that. |
-| The golden `Report` and `Votes` (d9fe50b9), and a shard's marks (59634689) | Sound. They match the codecs and [protocol.md](../../docs/protocol.md). |
+| The golden `Report` and `Votes` (d9fe50b9), and a shard's marks (59634689) | Sound. They match the codecs and [protocol.md](../../docs/integrate/protocol.md). |
 
 ## The review of two lost disks
 

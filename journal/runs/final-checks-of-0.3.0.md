@@ -21,7 +21,7 @@ Seed 9301, at b30df002, ran beside the whole suite. Seed 9302, at 597925d1, ran 
 - **7, 14 and F1** are times, and known issues. At seed 9302, copies matched late in 11 of 102 rounds.
 - **25:** whole lists lacked a story. We [fixed the likely cause](../bugs/search/a-story-that-was-copied-back-stayed-unlisted.md) between the two seeds.
 - **21:** twice, two PUTs against a story's first text both got 412. That fits [a known issue](../bugs/wire-scripts-and-backups/a-first-puts-twin-spoiled-its-tag.md), and we did not trace it.
-- **32 and N54, for three items:** an update reached a customer who had not bought it. Each had replaced a correction under embargo, and so [has that correction's audience](../../docs/delivery.md). The judge lacks that rule.
+- **32 and N54, for three items:** an update reached a customer who had not bought it. Each had replaced a correction under embargo, and so [has that correction's audience](../../docs/integrate/delivery.md). The judge lacks that rule.
 - **N54, once:** a customer got old words late with their item's last hold, and not with an earlier hold that had been lifted. The manual says so, and the judge demands both.
 
 We left the judge as it is, since nobody could have checked a change to it. So it will go on reporting the last two.

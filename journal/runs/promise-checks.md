@@ -857,7 +857,7 @@ So these times do not compare with that run's, and do not show that its misses a
 - **F1, seed 6103: four kills took 5.4 to 17.7 s.** `urgent-kills` followed `dead-node`, and n0 had got back only 493 of its 512 shards when n3, n4 and n5 died. By their logs, n1 and n2 then waited for their witnesses.
   Each kill took about 2.8 s to be acknowledged, and polls took 5 to 7.5 s. We think that a volume of the feed was in one of the other 19 shards, and have not confirmed it.
 - **D4, seed 6103: a kill had lost its slug and language after the restore.** Its item's embargo ended during the backup, and the kill was taken within half a second. The backup seems to have lacked the record that the words went out.
-  [wire.md](../../docs/wire.md#after-a-restore-or-a-rebuild) says that such a kill has no slug, but also that it has no reason, and this one kept its reason. Customers got the kill, with the right revision. We left the judge as it is.
+  [wire.md](../../docs/integrate/wire.md#after-a-restore-or-a-rebuild) says that such a kill has no slug, but also that it has no reason, and this one kept its reason. Customers got the kill, with the right revision. We left the judge as it is.
 
 ### The wrong answers of seed 6102
 

@@ -12,7 +12,7 @@ could only grow.
 count as unsaved again, on disk too. If others' do not come back within seconds, the laptop takes
 them out and makes its user's edits again, with notes that map the old ids to the new. Colleagues
 who return later place their words and deletes by those notes. A browser also checks every story
-that it wrote in, when it reaches a new cluster of its desk. [design.md](../../../docs/design.md) has the
+that it wrote in, when it reaches a new cluster of its desk. [design.md](../../../docs/maintain/design.md) has the
 rules, under R8.
 
 **Test.** `RecoveryTest`, which has a random test of four laptops with power cuts, `JavaLibraryTest`

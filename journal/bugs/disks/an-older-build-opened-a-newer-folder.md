@@ -12,4 +12,4 @@ one then found the store damaged, and set it aside. No saved text was lost.
 **Cost.** No rolling back to dde8ae29, which did not work before either.
 
 **Not changed.** The tester also found that nodes and laptops of the two builds cannot talk, and that `status` does not say why.
-Protocol 1 is in no release, so [it may change](../../../docs/formats.md#changing-a-format). The changelog now says to stop all nodes.
+Protocol 1 is in no release, so [it may change](../../../docs/maintain/formats.md#changing-a-format). The changelog now says to stop all nodes.

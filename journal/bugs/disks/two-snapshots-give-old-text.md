@@ -33,7 +33,7 @@ one crash, and the first run has two lost disks.
 | The virtual machine's generation id | Linux keeps it in the kernel, and offers no ordinary process its value. A logical volume or a disk image that is rolled back does not change it. |
 
 **What can be done.** Whoever restores a snapshot in place deletes the seals, as
-[the guide](../../../docs/operations.md#copies-and-snapshots) says. Two such homes then answer "not now".
+[the guide](../../../docs/operate/recovering.md#copies-and-snapshots) says. Two such homes then answer "not now".
 
 **Tests.** `DataFolderTest.aSnapshotThatWasRestoredAsANewVolumeIsKnownToBeACopy`.
 `OldDisksTest.twoSnapshotsGiveNoOldAnswerThoughNobodyRemembersMore` is expected to fail.

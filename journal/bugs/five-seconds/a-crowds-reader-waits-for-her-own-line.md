@@ -8,4 +8,4 @@
 
 **Fix.** The reminders cure it in a small story. There is none for a crowd.
 
-**Test.** `StandInTest.soIsOneInACrowdedStory` is expected to fail.
+**Test.** `StandInTest.aReaderInACrowdedStoryWhoAloneLosesHerNodeSeesKeysWithoutABreak` is expected to fail.

@@ -16,5 +16,5 @@ for each byte, which was not tried. On the same ten cores the flood then took 3.
 and **12.5 s** after `none` and `attack`. Neither run drew a refusal for the rate. Other work filled the
 rest of the machine, and we did not find out why the second was slower.
 
-**Tests.** The round itself. `SlowProcessorsTest.soItIsByANodeWithHalfAProcessor` is expected to fail. It simulates
+**Tests.** The round itself. `SlowProcessorsTest.aFloodIsSavedWithinFiveSecondsByANodeWithHalfAProcessor` is expected to fail. It simulates
 the measured cost of each paste, so it would notice a fix that spreads the work, but not one that makes it cheaper.

@@ -20,7 +20,7 @@ and "a key that waits because the tab stands still" in `standby.test.ts`.
 laptop with unsaved keys runs a timer ten times a second. Neither was measured.
 
 **That did not cure it.** We then ran the full size's load for each core on ten cores
-([the command](../../../docs/testing.md#the-fault-run)), where calm rounds drew 1,593 and 2,213 refusals.
+([the command](../../../docs/maintain/testing.md#the-fault-run)), where calm rounds drew 1,593 and 2,213 refusals.
 
 - **Nodes were not shedding load that they could carry.** The cores were 85 to 96% busy, and the gap was
   mostly 0 or 1 ms, which holds no key back. With shedding turned off there were 3,106 and 296.

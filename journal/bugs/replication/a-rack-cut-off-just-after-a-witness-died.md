@@ -33,7 +33,7 @@ The five have the same disks and clocks in both runs, so they do the same. By 2 
 A rack that has lost its power looks to the others like one that is cut off. The proof holds however long before T that C2 died, if 2 is to hold then too.
 Today's rule gives up 2 for A once its witness has been silent for 5 s, and then has 1. A shorter time would narrow the window, but C2 can die at T itself.
 
-Giving up 3 would be easy: let A2 be a third witness. But [the nodes of one machine are in one rack](../../../docs/operations.md#several-nodes-on-one-machine), so A and A2 may share a disk.
+Giving up 3 would be easy: let A2 be a third witness. But [the nodes of one machine are in one rack](../../../docs/operate/installing.md#several-nodes-on-one-machine), so A and A2 may share a disk.
 One snapshot of one disk would then give old text, against promises 2 and 12. We keep the stall.
 
 `WitnessesTest.anEditThatTheySavedWouldBeMissing…` stages the first run. The edit is not saved, and the five answer without it.

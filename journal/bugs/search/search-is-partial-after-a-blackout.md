@@ -27,5 +27,5 @@ Three nodes shared four cores of a busy machine, with 1,500 stories and no index
 
 The three changes were not timed apart. The CPU column is the first one's alone. What is left is a new JVM that loads and compiles Lucene.
 
-**Test.** `IndexerTest.whatWasNotCommittedIsIndexedAtTheStartAndInOneSegment`. `NeedlessPartialTest.alsoBeforeTheIndexHasBeenComparedWithTheDisk`
+**Test.** `IndexerTest.whatWasNotCommittedIsIndexedAtTheStartAndInOneSegment`. `NeedlessPartialTest.aStoryIsListedBeforeTheIndexHasBeenComparedWithTheDisk`
 is still expected to fail, since it shows the remaining wait.

@@ -18,7 +18,7 @@ An empty `reason` and none make one sign-off, as do the usual `revision` and non
 refused before it has passed its checks, and the other is sent once it has become valid, that one goes out. The first then gets 200 too.
 
 That 200 is true: the sign-off is on the wire, and its editor asked for exactly that. An id is a hash of all that customers get, so two that differ
-never share one. It needs a client that keeps its `signedAt` after a 422, which [the guide](../../../docs/wire.md#signing-off) tells it not to.
+never share one. It needs a client that keeps its `signedAt` after a 422, which [the guide](../../../docs/integrate/wire.md#signing-off) tells it not to.
 
 **Test.** `SignOffTest.norIsItAnsweredWithAnotherSpellingsSignOff` shows it on real nodes, and is expected to fail.
 

@@ -10,4 +10,4 @@ It cannot pass over the dead ones, since it must place a mark to learn that it c
 **Why it stays.** Without the new marks a moved row loses its formatting, and a raised figure then reads as another number. That is worse.
 A cure needs a form of marks that can be dropped. `archive` gives the table a successor with only its live marks.
 
-**Test.** `HeavyStoryPutTest.soDoesAFormattedTableWhoseRowsKeepMoving` is expected to fail.
+**Test.** `HeavyStoryPutTest.aPutIsTakenInAFormattedTableWhoseRowsKeepMoving` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** None.
 
-**Test.** `HeavyStoryPutTest.andALongTextThatIsStillThere` is expected to fail.
+**Test.** `HeavyStoryPutTest.aPutIsTakenInAVeryLongText` is expected to fail.

@@ -11,7 +11,7 @@ const { fact, record } = require('./record');
 const { Random, now, sha256, sleep, within } = require('./util');
 
 const ON_DISK_AFTER_MS = 250;
-/** docs/editor.md gives 3 s for reading a colleague's change. Within half a second of that, either outcome is taken. */
+/** docs/use/editor.md gives 3 s for reading a colleague's change. Within half a second of that, either outcome is taken. */
 const [SURELY_UNREAD_MS, SURELY_READ_MS] = [2500, 3500];
 
 /** Runs in the page. Notes the screen just before and just after each of the user's events, in that event's own turn. */

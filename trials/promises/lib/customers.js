@@ -32,7 +32,7 @@ function brief(item) {
   return { id, uri, revision, kind, reason, fields, withdrawn, digest, words: words?.sha256, showsVersion: Boolean(words) && !/^sha256:/.test(words.version), logins: loginsIn(JSON.stringify(item)) };
 }
 
-/** A customer's system. Each call follows the feed to its end, as docs/wire.md says, and tells whether it got there. */
+/** A customer's system. Each call follows the feed to its end, as docs/integrate/wire.md says, and tells whether it got there. */
 function customer(book, who, token, anyNode, covers, { cursor, wait, fetches = true } = {}) {
   const fetched = new Set();
   return async () => {

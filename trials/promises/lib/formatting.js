@@ -1,5 +1,5 @@
 // Throughout a run, three laptops format one story at once, a script rewrites it, and a link changes after its sign-off (promise 33).
-// Each laptop has a line of its own, whose HTML follows from docs/formatting.md. In the lines below those, all three race.
+// Each laptop has a line of its own, whose HTML follows from docs/integrate/formatting.md. In the lines below those, all three race.
 const { lengthOf } = require('./atoms');
 const { startLaptops } = require('./laptops');
 const { fact, record } = require('./record');

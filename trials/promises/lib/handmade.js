@@ -1,4 +1,4 @@
-// A client that speaks docs/protocol.md by hand, for what `quillhouse laptops` cannot send: annotations, and hostile offers.
+// A client that speaks docs/integrate/protocol.md by hand, for what `quillhouse laptops` cannot send: annotations, and hostile offers.
 const { createRequire } = require('node:module');
 const path = require('node:path');
 const { within } = require('./util');

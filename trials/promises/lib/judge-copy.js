@@ -3,7 +3,7 @@ const { escaped } = require('./formatting');
 const { clip, tries } = require('./judging');
 const { seconds } = require('./util');
 
-/** All the markup that docs/formatting.md allows. */
+/** All the markup that docs/integrate/formatting.md allows. */
 const MARKUP = /<\/?(p|h2|ul|ol|li|table|tbody|tr|td|strong|em|sup)>|<a href="(https?|mailto|tel):[^"<>]*">|<\/a>/g;
 const [MINUTE_MS, DAY_MS] = [60_000, 86_400_000];
 /** A copy that is up to date can lack what is still on its way, for which promise 7 allows this long. */

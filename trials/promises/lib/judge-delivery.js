@@ -1,4 +1,4 @@
-// Judges what each customer was listed, served and pushed against what it has bought (promise 32, docs/delivery.md).
+// Judges what each customer was listed, served and pushed against what it has bought (promise 32, docs/integrate/delivery.md).
 const { isStop, name, revisionOf, study } = require('./judge-wire');
 const { mayHaveLackedTwoHomes } = require('./judging');
 const { seconds } = require('./util');

@@ -1,4 +1,4 @@
-// Judges restricted stories and their audit (promise 31, docs/access.md).
+// Judges restricted stories and their audit (promise 31, docs/use/access.md).
 const { clip, tries } = require('./judging');
 const { LEAVER, READER } = require('./removals');
 const { seconds } = require('./util');

@@ -1,4 +1,4 @@
-// Judges the wire from HTTP traffic alone: what editors sent and were told, and what customers were given (docs/wire.md).
+// Judges the wire from HTTP traffic alone: what editors sent and were told, and what customers were given (docs/integrate/wire.md).
 const { clip, differ, isAnswer, isInCalm, tries, wasHarmed } = require('./judging');
 const { groupBy, seconds, sha256 } = require('./util');
 

@@ -2,7 +2,7 @@ import { Author, ByteReader, ByteWriter, type Caret, MalformedError } from "../t
 
 const FORMAT = 1;
 
-/** One window's selection, as the Here request carries it. `docs/protocol.md` gives the bytes. */
+/** One window's selection, as the Here request carries it. `docs/integrate/protocol.md` gives the bytes. */
 export interface EditorPresence {
   /** The window's author. Its edits move the caret, with no new Here. */
   readonly author: Author;

@@ -4,7 +4,7 @@ export interface FormatRange {
   newest: number;
 }
 
-/** The protocol's fixed numbers, which laptops and nodes must agree on. See `docs/protocol.md`. */
+/** The protocol's fixed numbers, which laptops and nodes must agree on. See `docs/integrate/protocol.md`. */
 export const Protocol = {
   /** The versions that this editor speaks. `Formats.java` has the nodes'. */
   VERSIONS: { oldest: 3, newest: 3 },

@@ -27,7 +27,7 @@ export interface Presence {
   presenceBytes: Uint8Array;
 }
 
-/** What a node says to a laptop. `docs/protocol.md` gives the meaning of each. */
+/** What a node says to a laptop. `docs/integrate/protocol.md` gives the meaning of each. */
 export type Reply =
   | Welcome
   | { kind: "incompatible"; protocols: FormatRange }

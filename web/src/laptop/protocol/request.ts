@@ -2,7 +2,7 @@ import { ByteWriter, type Version, writeVersion } from "../../text";
 import type { FormatRange } from "./protocol";
 import { type Receipt, writeReceipts } from "./receipt";
 
-/** What a laptop says to a node. `docs/protocol.md` gives the meaning of each. */
+/** What a laptop says to a node. `docs/integrate/protocol.md` gives the meaning of each. */
 export type Request =
   | { kind: "hello"; protocols: FormatRange; token: string }
   | { kind: "ping"; id: number }

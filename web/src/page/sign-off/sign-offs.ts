@@ -5,7 +5,7 @@ const TIMEOUT_MILLIS = 15_000;
 
 export type Kind = "release" | "update" | "correction" | "hold" | "kill";
 
-/** `docs/wire.md` describes these. Positions count code points. */
+/** `docs/integrate/wire.md` describes these. Positions count code points. */
 export interface Words {
   version: string;
   from: number;

@@ -1,5 +1,5 @@
 /**
- * A list of edits as bytes, on the wire and in storage. `docs/encoding.md` is the specification.
+ * A list of edits as bytes, on the wire and in storage. `docs/integrate/encoding.md` is the specification.
  * The row form is for live typing, and the packed form for pages.
  */
 import { deflateRaw, Z_FINISH, Z_STREAM_END, ZStream, zlibInflate, zlibInflateInit2 } from "pako";

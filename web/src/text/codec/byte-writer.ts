@@ -4,7 +4,7 @@ import { utf8 } from "../edit/unicode";
 /** Each page of a download has a receipt for each of its authors, and a `TextEncoder` is slow to call. */
 const encodedAuthors = new WeakMap<Author, Uint8Array>();
 
-/** Writes the primitives of `docs/encoding.md` into a buffer that grows. */
+/** Writes the primitives of `docs/integrate/encoding.md` into a buffer that grows. */
 export class ByteWriter {
   #bytes = new Uint8Array(64);
   #size = 0;

@@ -7,7 +7,7 @@ import type { ByteWriter } from "./byte-writer";
 import type { Columns } from "./columns";
 import { EditHeader, folded } from "./edit-header";
 
-/** Writes the edits of one batch as `docs/encoding.md` describes. `EditReader` is its mirror. */
+/** Writes the edits of one batch as `docs/integrate/encoding.md` describes. `EditReader` is its mirror. */
 export class EditWriter {
   readonly #out: Columns<ByteWriter>;
   readonly #table: AuthorTable;

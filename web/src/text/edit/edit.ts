@@ -17,7 +17,7 @@ const MAX_STATEMENT_BYTES = 256 * 1024;
 const MAX_BODY_BYTES = 16 * 1024;
 
 /**
- * Consecutive steps of one author, as `docs/encoding.md` defines them. The functions that make an
+ * Consecutive steps of one author, as `docs/integrate/encoding.md` defines them. The functions that make an
  * edit throw `RangeError` for one that could never be valid.
  */
 export type Edit = Insert | Delete | Field | SignOff | Annotation;

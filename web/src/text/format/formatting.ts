@@ -15,7 +15,7 @@ import {
 const present = new WeakMap<Body, Formatting>();
 
 /**
- * The formatting of a replica's body, which follows from its marks by the rule in `docs/formatting.md`.
+ * The formatting of a replica's body, which follows from its marks by the rule in `docs/integrate/formatting.md`.
  * A character has an inline style if the latest mark of that style which covers it says so. A paragraph
  * has the style of the latest paragraph mark that covers any of its characters.
  *

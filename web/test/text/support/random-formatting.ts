@@ -81,7 +81,7 @@ export function forged(
   return spellMark(mark) + (count === 0 ? " " : "");
 }
 
-/** The rule of `docs/formatting.md`, one character and one mark at a time. */
+/** The rule of `docs/integrate/formatting.md`, one character and one mark at a time. */
 export function naiveSpans(replica: Replica): Span[] {
   const { history } = replica;
   const all = replica.stretches(0, replica.length).flatMap(({ text, typed, length }) =>

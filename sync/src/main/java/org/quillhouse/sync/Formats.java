@@ -1,8 +1,8 @@
 package org.quillhouse.sync;
 
 /// The versions that this build understands of each thing that outlives a build. Whatever is
-/// outside its range is refused with one message, and left as it is. `docs/formats.md` says how to
-/// change one.
+/// outside its range is refused with one message, and left as it is. `docs/maintain/formats.md`
+/// says how to change one.
 public final class Formats {
   /// The messages between a laptop and a node. A connection uses the newest version that both ends
   /// speak. `web/src/laptop/protocol/protocol.ts` has the editor's range.

@@ -48,7 +48,7 @@ public record GoldenFormat(String name, FormatRange versions) {
     assertThat(lines)
         .as(
             released
-                ? "%s %d is released, so a change needs a new number: see docs/formats.md"
+                ? "%s %d is released, so a change needs a new number: see docs/maintain/formats.md"
                 : "%s %d has changed. It is unreleased, so record it again:%n"
                     + "./mvnw -q test -pl sync -am -Dtest='*FormatTest' -Drecord%n",
             name,

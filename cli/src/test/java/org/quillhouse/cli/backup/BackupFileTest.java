@@ -50,7 +50,7 @@ final class BackupFileTest {
   void itsBytesDoNotChangeWithoutANewNumber() throws IOException {
     try (var in = new GZIPInputStream(Files.newInputStream(path))) {
       assertThat(new String(in.readAllBytes(), ISO_8859_1))
-          .as("a change to a released format needs a new number: see docs/formats.md")
+          .as("a change to a released format needs a new number: see docs/maintain/formats.md")
           .isEqualTo(
               "quillhouse backup 6\n"
                   + "\0\0\0\0"

@@ -1,6 +1,6 @@
-/// Sign-offs and the wire feed, as `docs/wire.md` describes them. All that an editor or a customer
-/// is told follows from one ledger for each story. `item` has the rules of that ledger, and `feed`
-/// files requests and lists what is out.
+/// Sign-offs and the wire feed, as `docs/integrate/wire.md` describes them. All that an editor or a
+/// customer is told follows from one ledger for each story. `item` has the rules of that ledger,
+/// and `feed` files requests and lists what is out.
 ///
 /// Start at [SignOffRoutes], and then [Signing]. Only saved text can be signed off (R5, R10).
 ///

@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.node.config.Json;
 
 /// What nodes of this protocol ask and answer each other for the desk. If a change fails this, the
-/// desk's list would be partial throughout a rolling upgrade: see `docs/formats.md`.
+/// desk's list would be partial throughout a rolling upgrade: see `docs/maintain/formats.md`.
 final class PartialResultTest {
   @Test
   void theQuestionKeepsItsForm() {

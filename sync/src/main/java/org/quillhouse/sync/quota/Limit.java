@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.Locale;
 
 /// Each thing that a node's users share, with what a user who has had too much of it is told.
-/// `docs/node.md` says what each counts.
+/// `docs/operate/node.md` says what each counts.
 public enum Limit {
   CONNECTIONS("this user has too many connections to this node"),
   /// Subscriptions. The name is a key in the configuration and the metrics.

@@ -9,7 +9,8 @@ import java.util.zip.Inflater;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Edit;
 
-/// A list of edits as bytes, on the network and on disk. `docs/encoding.md` is the specification.
+/// A list of edits as bytes, on the network and on disk. `docs/integrate/encoding.md` is the
+/// specification.
 ///
 /// The *row* form is for live typing, where a keystroke takes about seven bytes. The *packed* form
 /// is for pages and snapshots. Decoding gives back exactly the list that was encoded.

@@ -6,7 +6,7 @@ import static org.quillhouse.text.edit.Preconditions.checkArgument;
 import java.util.Arrays;
 import org.quillhouse.text.edit.Author;
 
-/// Writes the primitives of `docs/encoding.md` into a growing array. For one thread.
+/// Writes the primitives of `docs/integrate/encoding.md` into a growing array. For one thread.
 public final class ByteWriter {
   /// The most that [#take] keeps for the next use.
   private static final int KEPT_BYTES = 256;

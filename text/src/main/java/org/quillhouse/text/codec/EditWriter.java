@@ -11,7 +11,8 @@ import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.edit.Side;
 
-/// Writes the edits of one batch as `docs/encoding.md` describes. [EditReader] is its mirror.
+/// Writes the edits of one batch as `docs/integrate/encoding.md` describes. [EditReader] is its
+/// mirror.
 final class EditWriter {
   private final Columns<ByteWriter> out;
   private AuthorTable table;

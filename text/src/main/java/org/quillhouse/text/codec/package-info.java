@@ -1,4 +1,4 @@
-/// Edits as bytes, on the network and on disk, as `docs/encoding.md` specifies them.
+/// Edits as bytes, on the network and on disk, as `docs/integrate/encoding.md` specifies them.
 ///
 /// Start at [Batch]. Decoders trust nothing: bad input gets a [MalformedException], and no input
 /// may decode to more than the caller's limit.

@@ -1,4 +1,5 @@
-/// A small model of the replication rules in docs/design.md, of which every state is explored.
+/// A small model of the replication rules in docs/maintain/design.md, of which every state is
+/// explored.
 ///
 /// It follows one step of one author in one shard, through saving, reading, restarts, lost disks
 /// and one move. [ProtocolModel] has the rules and is the place to start. When a rule changes,

@@ -7,8 +7,8 @@ import java.util.Optional;
 import java.util.function.BinaryOperator;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 
-/// A customer's wire system as `docs/wire.md` asks for it: the highest revision of each item
-/// stands.
+/// A customer's wire system as `docs/integrate/wire.md` asks for it: the highest revision of each
+/// item stands.
 final class ModelCustomer {
   private final Map<String, SignOffSummary> standing = new HashMap<>();
 

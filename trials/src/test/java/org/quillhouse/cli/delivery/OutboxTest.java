@@ -106,7 +106,7 @@ class OutboxTest {
 
   @Test
   @KnownBug("the saved place")
-  void andPastNineItemsThatAreAlwaysRefused() {
+  void theSavedPlaceMovesPastNineItemsThatAreAlwaysRefused() {
     var checkpoints = new Checkpoints(outbox::owes);
     for (int page = 1; page <= 100; page++) {
       List<Push> refused =

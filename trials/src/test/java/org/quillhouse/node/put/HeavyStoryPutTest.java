@@ -61,7 +61,7 @@ class HeavyStoryPutTest {
 
   @Test
   @KnownBug("needs more memory than this node gives one user")
-  void andALongTextThatIsStillThere() {
+  void aPutIsTakenInAVeryLongText() {
     story.insert(mallory, 0, "x".repeat(4_000_000), 0);
 
     put("Two");
@@ -85,7 +85,7 @@ class HeavyStoryPutTest {
 
   @Test
   @KnownBug("needs more memory than this node gives one user")
-  void soDoesAFormattedTableWhoseRowsKeepMoving() {
+  void aPutIsTakenInAFormattedTableWhoseRowsKeepMoving() {
     List<String> rows = IntStream.range(0, 2_000).mapToObj("Ward %04d: 12\n"::formatted).toList();
     story.insert(mallory, 0, String.join("", rows), 0);
     for (int at = 0; at < story.length(); at += rows.getFirst().length()) {

@@ -228,7 +228,7 @@ class OpenApiTest {
   @Test
   void everyAlertIsAboutMetricsThatANodeHasAndIsExplained() throws IOException {
     String rules = Files.readString(Launcher.root().resolve("deploy/alerts.yml"));
-    String manual = Files.readString(Launcher.root().resolve("docs/operations.md"));
+    String manual = Files.readString(Launcher.root().resolve("docs/operate/running.md"));
     String metrics = cluster.get(node, "/metrics").join().body();
 
     assertThat(matches("\\b((?:quillhouse|process|jvm)_\\w+)", rules))

@@ -130,7 +130,7 @@ class SlowProcessorsTest {
 
   @Test
   @KnownBug("until the flood is saved")
-  void soItIsByANodeWithHalfAProcessor() {
+  void aFloodIsSavedWithinFiveSecondsByANodeWithHalfAProcessor() {
     assertThat(millisToSaveAFlood(2 * MICROS_A_PASTE))
         .as("the milliseconds until the flood is saved")
         .isLessThan(5_000);

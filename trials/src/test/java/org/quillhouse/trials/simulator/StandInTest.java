@@ -74,7 +74,7 @@ class StandInTest {
 
   @Test
   @KnownBug("the time that the reader waited")
-  void soIsOneInACrowdedStory() {
+  void aReaderInACrowdedStoryWhoAloneLosesHerNodeSeesKeysWithoutABreak() {
     cutOffOneReaderAmong(120);
   }
 

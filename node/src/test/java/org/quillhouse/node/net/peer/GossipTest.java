@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /// Holds gossip to the bytes of node protocol 4, and `orders.json` to those of data folder 4. Once
-/// they are released, a change that fails here needs a new number: see `docs/formats.md`.
+/// they are released, a change that fails here needs a new number: see `docs/maintain/formats.md`.
 final class GossipTest {
   /// The sender n1 has one entry: the key "k", with the time 300 and the value "v".
   private static final String PAYLOAD = "026e31" + "01" + "016b" + "ac02" + "0176";

@@ -49,7 +49,8 @@ final class NeedlessPartialTest implements Clock {
   /// committed.
   @Test
   @KnownBug(WHOLE)
-  void alsoBeforeTheIndexHasBeenComparedWithTheDisk(@TempDir Path dir) throws IOException {
+  void aStoryIsListedBeforeTheIndexHasBeenComparedWithTheDisk(@TempDir Path dir)
+      throws IOException {
     assertIsListedWhole(dir, 1, false);
   }
 
