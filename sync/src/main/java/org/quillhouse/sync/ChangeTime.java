@@ -18,4 +18,9 @@ public record ChangeTime(long earliestMillis, long latestMillis) {
     long roughMillis = Math.max(earliestMillis, typedAtMillis);
     return latestMillis - roughMillis < LIVE_MILLIS ? latestMillis : roughMillis;
   }
+
+  /// Whether the change counts as made at `latestMillis`, whatever its author's clock says.
+  public boolean isExact() {
+    return latestMillis - earliestMillis < LIVE_MILLIS;
+  }
 }

@@ -1,14 +1,12 @@
 package org.quillhouse.sync;
 
-import java.util.regex.Pattern;
-
 /// The one rule for the names of stories, laptops and nodes, which keeps them safe in paths and
 /// keys.
 public final class Names {
   public static final String RULE =
       "1 to 128 of A-Z a-z 0-9 . _ -, starting with a letter or digit";
 
-  private static final Pattern VALID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+  private static final int MAX_LENGTH = 128;
 
   /// Starts the id of a story that the nodes keep for themselves, and that no laptop may open.
   public static final String INTERNAL = "_";
@@ -24,8 +22,17 @@ public final class Names {
 
   private Names() {}
 
+  /// Not a regular expression, since a list asks this of every story that has changed.
   public static boolean isValid(String name) {
-    return VALID.matcher(name).matches();
+    for (int i = 0; i < name.length(); i++) {
+      char c = name.charAt(i);
+      boolean mayBeFirst =
+          ('a' <= c && c <= 'z') || ('A' <= c && c <= 'Z') || ('0' <= c && c <= '9');
+      if (!mayBeFirst && (i == 0 || (c != '.' && c != '_' && c != '-'))) {
+        return false;
+      }
+    }
+    return !name.isEmpty() && name.length() <= MAX_LENGTH;
   }
 
   public static boolean isInternal(String story) {

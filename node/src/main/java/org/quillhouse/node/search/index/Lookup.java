@@ -81,6 +81,10 @@ public final class Lookup implements AutoCloseable {
   /// The stories that have been written again, but are in the node's index as they are.
   private final Set<String> indexed = new HashSet<>();
 
+  private final Set<String> lacking = new HashSet<>();
+  private final boolean dependsOnEveryEdit;
+  private final boolean isDecidedByRow;
+
   /// The last `caughtUpAt`.
   private Map<Integer, Long> needed = Map.of();
 
@@ -97,6 +101,8 @@ public final class Lookup implements AutoCloseable {
       HeapBudget heapBudget,
       Clock clock) {
     this.query = query;
+    dependsOnEveryEdit = query.dependsOnEveryEdit();
+    isDecidedByRow = query.isDecidedByRow();
     this.isListed = isListed;
     this.shards = shards;
     this.changes = changes;
@@ -108,6 +114,11 @@ public final class Lookup implements AutoCloseable {
   /// The shards for which it is known which stories match.
   public BitSet covered(Map<Integer, Long> caughtUpAt) {
     return covered(caughtUpAt, unread(caughtUpAt));
+  }
+
+  /// The stories that kept a shard from being covered, in the last [#covered] or [#answer].
+  public Set<String> lacking() {
+    return Set.copyOf(lacking);
   }
 
   /// Reads what keeps shards from being [#covered], until `deadlineMillis`.
@@ -175,7 +186,7 @@ public final class Lookup implements AutoCloseable {
       // Before and after, since the indexer may have cut a story meanwhile, or read all of it.
       Stream.concat(cut.stream(), index.cutStories(query).stream())
           .filter(story -> mayMislead(story, sure.summaries()))
-          .forEach(story -> covered.clear(shards.of(story.id())));
+          .forEach(story -> lack(story.id(), covered));
       summaries.addAll(latestIn(others, stored, sources).summaries());
       for (int i = 0; query.hasWords() && i < summaries.size(); i++) {
         summaries.set(i, summaries.get(i).withMatchesOf(query.words()));
@@ -243,11 +254,11 @@ public final class Lookup implements AutoCloseable {
       IndexInput story = clock.nowMillis() < deadlineMillis ? read(row.id()) : null;
       if (story != null && !mayUpdate(row, story)) {
         // It has been restricted since it was indexed, and has taken another's place on the page.
-        covered.clear(shards.of(row.id()));
+        lack(row.id(), covered);
         continue;
       }
       if (story == null) {
-        covered.clear(shards.of(row.id()));
+        lack(row.id(), covered);
       }
       summaries.add(story == null ? row : row.withWordsOf(story.summary(0)));
     }
@@ -306,10 +317,16 @@ public final class Lookup implements AutoCloseable {
   private BitSet covered(Map<Integer, Long> caughtUpAt, Map<String, Change> unread) {
     var covered = new BitSet();
     caughtUpAt.keySet().stream().filter(it -> changes.doubtsAbout(it) == 0).forEach(covered::set);
+    lacking.clear();
     unread.values().stream()
         .filter(this::mayChangeMatches)
-        .forEach(change -> covered.clear(shards.of(change.story())));
+        .forEach(change -> lack(change.story(), covered));
     return covered;
+  }
+
+  private void lack(String story, BitSet covered) {
+    lacking.add(story);
+    covered.clear(shards.of(story));
   }
 
   /// Whether a story whose words and fields are not all known is among `rows`, or might belong.
@@ -320,7 +337,7 @@ public final class Lookup implements AutoCloseable {
   }
 
   private boolean mayChangeMatches(Change change) {
-    return change.affectsList() || query.dependsOnEveryEdit();
+    return change.affectsList() || dependsOnEveryEdit;
   }
 
   /// Null if the story is too large, there is no memory for it, it has left this disk, or steps
@@ -392,7 +409,7 @@ public final class Lookup implements AutoCloseable {
     if (reading == null
         || reading.summary() == null
         || change.isRead()
-        || !query.isDecidedByRow()
+        || !isDecidedByRow
         || reading.summary().routing().restricted()
         || !query.hasLabelsOf(reading.summary())) {
       return Optional.empty();

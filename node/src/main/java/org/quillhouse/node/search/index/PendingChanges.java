@@ -43,6 +43,9 @@ public final class PendingChanges {
   /// How long a big story's words may be overdue before an answer is not to be trusted.
   private static final int BIG_OVERDUE_MILLIS = 60_000;
 
+  /// A typist's pause is shorter than this, so her next words need no new reading to be listed.
+  private static final int ROW_KEPT_MILLIS = 120_000;
+
   /// What the indexer made of a story when it last read it. Searches already see that.
   ///
   /// @param summary null unless somebody was typing then, since a repair must not move a story to
@@ -60,6 +63,15 @@ public final class PendingChanges {
 
     long delayMillis() {
       return STORY_DELAY_MILLIS + sizeDelayMillis;
+    }
+
+    private boolean isBig() {
+      return sizeDelayMillis > BIG_DELAY_MILLIS;
+    }
+
+    /// Whether a list can put the story in its place by this alone, after more typing.
+    boolean hasOpenRow() {
+      return summary != null && !summary.routing().restricted();
     }
   }
 
@@ -90,7 +102,7 @@ public final class PendingChanges {
       if (isRead()) {
         return false;
       }
-      boolean isBig = reading != null && reading.sizeDelayMillis() > BIG_DELAY_MILLIS;
+      boolean isBig = reading != null && reading.isBig();
       long overdueMillis = hasUnreadState() ? 0 : BIG_OVERDUE_MILLIS;
       return (isBig ? dueAtMillis() + overdueMillis : unreadSinceMillis) <= millis;
     }
@@ -102,6 +114,11 @@ public final class PendingChanges {
       }
       long delayMillis = reading.delayMillis() / (hasUnreadState() ? STATE_CHANGE_SPEED_UP : 1);
       return Math.max(unreadSinceMillis, reading.atMillis() + delayMillis);
+    }
+
+    /// Whether the index has it all, and its next change could be read at once.
+    private boolean isSettled(long nowMillis) {
+      return reading != null && isRead() && reading.atMillis() + reading.delayMillis() < nowMillis;
     }
 
     private boolean hasUnreadState() {
@@ -176,8 +193,10 @@ public final class PendingChanges {
     stories.compute(
         story,
         (_, was) -> {
-          if (was == null) {
-            if (stories.size() < MAX_STORIES) {
+          // A row that was only kept must not lift a story that has been repaired, or hide its
+          // state.
+          if (was == null || ((changesState || !time.isExact()) && was.isSettled(nowMillis))) {
+            if (was != null || stories.size() < MAX_STORIES) {
               return new Change(story, digest, stateChanges, nowMillis, time, nowMillis, null);
             }
             doubt(shards.of(story));
@@ -250,6 +269,30 @@ public final class PendingChanges {
     if (before != null && before.hasUnreadState()) {
       statesRead.incrementAndGet();
     }
+  }
+
+  /// Forgets the changes that the index tells of. While there is room, a story that was typed in
+  /// keeps its row for longer. Otherwise each burst of keys would make it a new story, which every
+  /// list must wait for.
+  void forgetSettled() {
+    long nowMillis = clock.nowMillis();
+    for (Change change : stories.values()) {
+      Reading reading = change.reading();
+      boolean keepsRow =
+          reading != null
+              && reading.hasOpenRow()
+              && !reading.isBig()
+              && nowMillis - change.atMillis() < ROW_KEPT_MILLIS
+              && stories.size() < MAX_STORIES * 3 / 4;
+      if (!keepsRow && change.isSettled(nowMillis)) {
+        forget(change);
+      }
+    }
+  }
+
+  /// The story has left the disk and the index.
+  void onPurged(String story) {
+    stories.remove(story);
   }
 
   /// Does nothing if the story has changed again.

@@ -287,7 +287,7 @@ final class IndexerTest {
               indexersClock,
               NO_TEXTS,
               _ -> {});
-      indexer.hurry(Long.MAX_VALUE);
+      indexer.hurry(digests.keySet(), Long.MAX_VALUE);
       Thread thread = indexer.start(0);
       try {
         assertThat(firstShown.get()).isEqualTo(stories);

@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.trials.bench.fixture.IndexCoverage;
+import org.quillhouse.trials.bench.harness.LatencyHistogram;
+import org.quillhouse.trials.bench.harness.Measurements;
 import org.quillhouse.trials.bench.harness.Testbed;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
@@ -18,7 +20,9 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 public final class StoryListPolls implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
-  private final AtomicInteger failures = new AtomicInteger();
+  private int failures;
+  private int partial;
+  private final LatencyHistogram times = new LatencyHistogram();
   private int polls;
 
   public StoryListPolls(Testbed testbed) {
@@ -29,9 +33,12 @@ public final class StoryListPolls implements AutoCloseable {
     }
   }
 
-  /// How many lists were refused, or never came.
-  public int failures() {
-    return failures.get();
+  /// Adds how the lists fared, those of the warm-up included. Cheap keys must not cost answers.
+  public synchronized void addTo(Measurements measurements, String label) {
+    measurements.add(label + "story lists that failed", "", failures);
+    measurements.add(label + "story lists that were partial", "", partial);
+    measurements.add(label + "story list p50", "ms", times.median());
+    measurements.add(label + "story list p99", "ms", times.p99());
   }
 
   @Override
@@ -41,8 +48,18 @@ public final class StoryListPolls implements AutoCloseable {
 
   private void poll(ClusterDirectory cluster) {
     List<Node> nodes = cluster.nodes();
+    long askedNanos = System.nanoTime();
     cluster
         .get(nodes.get(polls++ % nodes.size()), "/api/stories")
-        .thenAccept(answer -> failures.addAndGet(answer.status() == 200 ? 0 : 1));
+        .thenAccept(answer -> onAnswer(answer, System.nanoTime() - askedNanos));
+  }
+
+  private synchronized void onAnswer(ClusterDirectory.Answer answer, long tookNanos) {
+    times.add(tookNanos / 1000);
+    if (answer.status() != 200) {
+      failures++;
+    } else if (Json.MAPPER.readTree(answer.body()).get("partial").asBoolean()) {
+      partial++;
+    }
   }
 }
