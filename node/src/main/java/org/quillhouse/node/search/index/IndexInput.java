@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import org.quillhouse.node.config.Heap;
-import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.Embargoes;
@@ -68,6 +68,11 @@ record IndexInput(
   private static final int TRIES_FOR_A_COPY = 3;
   private static final int MAX_FIELD_CHARS = 300;
 
+  /// Where a story's entries come from: the disk, or a [StoryPrefetch].
+  interface Entries {
+    <T> T read(String story, Function<Iterator<Disk.Entry>, T> decode);
+  }
+
   interface User {
     void use(IndexInput story) throws IOException;
   }
@@ -78,14 +83,14 @@ record IndexInput(
   /// A history of over `maxBuildBytes` is taken from `savedTexts` instead, or failing that is cut.
   static void read(
       String id,
-      RocksDisk disk,
+      Entries disk,
       HeapBudget heapBudget,
       long maxBuildBytes,
       SavedTexts savedTexts,
       UnaryOperator<Iterator<Disk.Entry>> filter,
       User user)
       throws IOException, InterruptedException {
-    StoryScan scan = disk.readStoryNow(id, all -> new StoryScan(filter.apply(all), maxBuildBytes));
+    StoryScan scan = disk.read(id, all -> new StoryScan(filter.apply(all), maxBuildBytes));
     for (int tries = 0; scan.isCut() && tries < TRIES_FOR_A_COPY; tries++) {
       TextSnapshot copy = savedTexts.of(id).filter(scan::isCoveredBy).orElse(null);
       if (copy != null) {
@@ -112,11 +117,10 @@ record IndexInput(
   /// memory to index it.
   static Optional<IndexInput> readIfSmall(
       String id,
-      RocksDisk disk,
+      Entries disk,
       UnaryOperator<Iterator<Disk.Entry>> filter,
       LongPredicate tryBorrow) {
-    return disk.readStoryNow(
-            id, all -> StoryScan.ifAtMost(filter.apply(all), MAX_SMALL_BUILD_BYTES))
+    return disk.read(id, all -> StoryScan.ifAtMost(filter.apply(all), MAX_SMALL_BUILD_BYTES))
         .filter(
             scan -> scan.bytesToBuild() > 0 && tryBorrow.test(bytesToIndex(scan.bytesToBuild())))
         .map(scan -> scan.build(id));

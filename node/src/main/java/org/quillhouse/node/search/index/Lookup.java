@@ -124,18 +124,24 @@ public final class Lookup implements AutoCloseable {
   /// Reads what keeps shards from being [#covered], until `deadlineMillis`.
   public void readWhatIsLacking(
       StoryIndex index, Map<Integer, Long> caughtUpAt, long deadlineMillis) throws IOException {
-    for (Change change : unread(caughtUpAt).values()) {
-      if (clock.nowMillis() >= deadlineMillis
-          || !mayChangeMatches(change)
-          || !tried.add(change.story())) {
-        continue;
+    List<Change> wanted =
+        unread(caughtUpAt).values().stream()
+            .filter(change -> mayChangeMatches(change) && !tried.contains(change.story()))
+            .toList();
+    var ahead =
+        new StoryPrefetch(wanted.stream().map(Change::story).toList(), disk, changes, clock);
+    for (Change change : wanted) {
+      if (clock.nowMillis() >= deadlineMillis) {
+        return;
       }
+      tried.add(change.story());
+      StoryPrefetch.Story stored = ahead.take(change.story());
       // A snapshot changes only a story's form, and must not move it up the list.
       if (change.reading() == null && index.has(change.story(), change.digest())) {
         indexed.add(change.story());
         continue;
       }
-      IndexInput story = read(change.story());
+      IndexInput story = read(stored);
       if (story != null) {
         own = own == null ? StoryIndex.inMemory(shards) : own;
         long changedAtMillis = story.changedAtMillis(change.time());
@@ -246,12 +252,18 @@ public final class Lookup implements AutoCloseable {
       throws IOException {
     long passagesUntilMillis = clock.nowMillis() + PASSAGES_MILLIS;
     var summaries = new ArrayList<StorySummary>();
+    var ahead =
+        new StoryPrefetch(
+            rows.stream().map(StorySummary::id).filter(unread::contains).toList(),
+            disk,
+            changes,
+            clock);
     for (StorySummary row : rows) {
       if (!unread.contains(row.id())) {
         summaries.add(clock.nowMillis() < passagesUntilMillis ? withPassage(row) : row);
         continue;
       }
-      IndexInput story = clock.nowMillis() < deadlineMillis ? read(row.id()) : null;
+      IndexInput story = clock.nowMillis() < deadlineMillis ? read(ahead.take(row.id())) : null;
       if (story != null && !mayUpdate(row, story)) {
         // It has been restricted since it was indexed, and has taken another's place on the page.
         lack(row.id(), covered);
@@ -289,7 +301,10 @@ public final class Lookup implements AutoCloseable {
     String language = row.routing().language();
     String shown =
         String.join("\n", row.id(), row.slug(), row.headline(), row.byline(), row.excerpt());
-    IndexInput story = SearchTerms.lacksAll(shown, query.words(), language) ? read(row.id()) : null;
+    IndexInput story =
+        SearchTerms.lacksAll(shown, query.words(), language)
+            ? read(StoryPrefetch.single(row.id(), disk, changes, clock))
+            : null;
     return story == null || !mayUpdate(row, story)
         ? row
         : row.withWordsOf(
@@ -343,10 +358,11 @@ public final class Lookup implements AutoCloseable {
   /// Null if the story is too large, there is no memory for it, it has left this disk, or steps
   /// that the answer may need are not known to be saved. A damaged story is left to the indexer,
   /// which reports it.
-  private @Nullable IndexInput read(String id) {
+  private @Nullable IndexInput read(StoryPrefetch.Story stored) {
+    String id = stored.id();
+    SavedOnly saved = stored.saved();
     try {
-      SavedOnly saved = changes.savedOnly(id);
-      return IndexInput.readIfSmall(id, disk, saved, this::tryBorrow)
+      return IndexInput.readIfSmall(id, stored.entries(), saved, this::tryBorrow)
           .filter(
               _ -> saved.lacksSinceMillis() > needed.getOrDefault(shards.of(id), Long.MIN_VALUE))
           .orElse(null);

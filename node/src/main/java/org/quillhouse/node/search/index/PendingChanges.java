@@ -1,5 +1,6 @@
 package org.quillhouse.node.search.index;
 
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Clock;
@@ -126,15 +128,15 @@ public final class PendingChanges {
     }
   }
 
-  /// Tells which steps of a story's log are not known to be saved.
+  /// Tells which steps of some stories' logs are not known to be saved.
   public interface Unsaved {
-    /// Empty if that may be any of them.
+    /// Leaves out each story in which that may be any of them.
     ///
-    /// @param isAwaited whether it is worth a moment's wait to learn that they are saved
-    Optional<UnsavedSteps> in(String story, boolean isAwaited);
+    /// @param isAwaited whether it is worth a moment's wait to learn that a story's are saved
+    Map<String, UnsavedSteps> in(Set<String> stories, Predicate<String> isAwaited);
   }
 
-  private volatile Unsaved unsaved = (_, _) -> Optional.of(UnsavedSteps.NONE);
+  private volatile Unsaved unsaved = (ids, _) -> Maps.toMap(ids, _ -> UnsavedSteps.NONE);
   private final Shards shards;
   private final Clock clock;
   private volatile LongSupplier latestEpochMillis;
@@ -172,8 +174,15 @@ public final class PendingChanges {
 
   /// For one reading of the story.
   SavedOnly savedOnly(String story) {
-    Change change = stories.get(story);
-    return new SavedOnly(() -> unsaved.in(story, change != null && change.affectsList()));
+    return new SavedOnly(() -> Optional.ofNullable(unsavedIn(Set.of(story)).get(story)));
+  }
+
+  /// See [Unsaved]. It blocks until the core has answered.
+  Map<String, UnsavedSteps> unsavedIn(Set<String> ids) {
+    return ids.isEmpty()
+        ? Map.of()
+        : unsaved.in(
+            ids, id -> Optional.ofNullable(of(id)).filter(Change::affectsList).isPresent());
   }
 
   /// A story that has not changed lately cannot be indexed yet, since its log may not be saved.

@@ -118,11 +118,12 @@ final class IndexerTest {
       var asked = new Semaphore(0);
       watched
           .changes()
-          .learnWhatIsUnsavedFrom((story, _) -> {
+          .learnWhatIsUnsavedFrom((stories, _) -> {
             asked.release();
-            return story.equals("story")
-                ? Objects.requireNonNull(unsaved.get())
-                : Optional.of(UnsavedSteps.NONE);
+            var known = new HashMap<String, UnsavedSteps>();
+            stories.forEach(story -> known.put(story, UnsavedSteps.NONE));
+            known.compute("story", (_, _) -> Objects.requireNonNull(unsaved.get()).orElse(null));
+            return known;
           });
       Disk writer = isAfterRestart ? disk : watched;
       var durable = new Semaphore(0);

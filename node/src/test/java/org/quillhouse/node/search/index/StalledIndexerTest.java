@@ -163,7 +163,7 @@ final class StalledIndexerTest implements Clock {
 
     IndexInput.read(
         "verdict",
-        disk,
+        disk::readStoryNow,
         heap,
         HEAP_BYTES,
         _ -> Optional.empty(),
@@ -221,7 +221,7 @@ final class StalledIndexerTest implements Clock {
     write("verdict", _ -> restrictionTo("ana", 1));
     IndexInput.read(
         "verdict",
-        disk,
+        disk::readStoryNow,
         heap,
         HEAP_BYTES,
         _ -> Optional.empty(),
@@ -390,7 +390,7 @@ final class StalledIndexerTest implements Clock {
     long digest = Objects.requireNonNull(changes.of("verdict")).digest();
     IndexInput.read(
         "verdict",
-        disk,
+        disk::readStoryNow,
         heap,
         maxBuildBytes,
         texts,
