@@ -3,6 +3,7 @@ package org.quillhouse.node.search.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.UnsavedSteps;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Replica;
@@ -132,6 +134,61 @@ final class StalledIndexerTest implements Clock {
         .hasMessageContaining("does not match its digest");
     assertThatThrownBy(() -> DataFolder.inspectStory(data, "verdict"))
         .hasMessageContaining("is damaged");
+  }
+
+  @Test
+  void aListNeedsNoIndexingOfAStoryWhoseTypistHadPaused() throws IOException {
+    pauseInVerdict(20_000);
+
+    watched.onChangeWritten("verdict", new ChangeTime(nowMillis - 1_000, nowMillis));
+    write("verdict", story -> story.insert(ANA, 0, "Not ", 1));
+    long typedAtMillis = nowMillis;
+
+    assertThat(lackingFor(PLAIN_LIST)).isEmpty();
+    assertThat(lackingFor(new SearchQuery("not", "", null, 0, 10))).containsExactly("verdict");
+    StorySummary row = wholeAnswerTo(PLAIN_LIST).getFirst();
+    assertThat(row.excerpt()).isEqualTo("Not Guilty.");
+    assertThat(row.changedAtMillis()).isEqualTo(typedAtMillis);
+  }
+
+  @Test
+  void aRepairDuringATypistsPauseDoesNotLiftHerStory() throws IOException {
+    pauseInVerdict(60_000);
+
+    watched.onChangeWritten("verdict", new ChangeTime(0, nowMillis));
+    write("verdict", story -> story.insert(ANA, 0, "Not ", 1));
+
+    assertThat(wholeAnswerTo(PLAIN_LIST).getFirst().changedAtMillis()).isEqualTo(1_000);
+  }
+
+  @Test
+  void aRowIsKeptForTwoMinutesAfterTheLastKey() throws IOException {
+    pauseInVerdict(120_000);
+
+    assertThat(changes.all()).isEmpty();
+  }
+
+  @Test
+  void theCoreIsAskedOnceForDozensOfStoriesAndOnlyAfterTheyAreRead() throws IOException {
+    for (int i = 0; i < 40; i++) {
+      write("story-" + i, story -> story.insert(ANA, 0, "Result.", 1));
+    }
+    var asked = new ArrayList<Integer>();
+    changes.learnWhatIsUnsavedFrom((stories, _) -> {
+      asked.add(stories.size());
+      // These steps come too late for the core's answer, and may never be saved.
+      stories.forEach(id -> write(id, story -> story.insert(ANA, 0, "Rumour. ", 1)));
+      return Maps.toMap(stories, _ -> UnsavedSteps.NONE);
+    });
+
+    assertThat(idsFor(new SearchQuery("result", "", null, 0, 50))).hasSize(40);
+    assertThat(asked).containsExactly(32, 8);
+
+    changes.learnWhatIsUnsavedFrom((stories, _) -> {
+      stories.forEach(id -> write(id, story -> story.insert(ANA, 0, "Libel. ", 1)));
+      return Maps.toMap(stories, _ -> UnsavedSteps.NONE);
+    });
+    assertThat(ask(new SearchQuery("libel", "", null, 0, 50)).summaries()).isEmpty();
   }
 
   @Test
@@ -347,6 +404,22 @@ final class StalledIndexerTest implements Clock {
       @Nullable StoryState state, SearchQuery.Span changed, int limit) {
     return new SearchQuery(
         "", "", state, 0, limit, List.of(), changed, ListOrder.LATEST, null, true, null);
+  }
+
+  private void pauseInVerdict(long millis) throws IOException {
+    long digest = Objects.requireNonNull(changes.of("verdict")).digest();
+    StorySummary row = wholeAnswerTo(PLAIN_LIST).getFirst();
+    changes.onRead("verdict", new PendingChanges.Reading(digest, 0, 0, 0, row, Set.of()));
+    nowMillis += millis;
+    changes.forgetSettled();
+  }
+
+  /// The stories that the question would have the indexer hurry with.
+  private Set<String> lackingFor(SearchQuery query) {
+    try (var lookup = new Lookup(query, _ -> true, SHARDS, changes, disk, heap, this)) {
+      lookup.covered(Map.of(SHARDS.of("verdict"), nowMillis));
+      return lookup.lacking();
+    }
   }
 
   /// Has the indexer keep the row, as it does while somebody types, and then types one more word.
