@@ -142,9 +142,13 @@ public final class GuestStoryQuota {
   }
 
   private boolean fits(String user, List<String> homes, long moreBytes) {
-    return homes.stream()
-        .allMatch(home ->
-            heldBytes.getOrDefault(new Account(user, home), 0L) + moreBytes <= allowedBytes(home));
+    for (int i = 0; i < homes.size(); i++) {
+      String home = homes.get(i);
+      if (heldBytes.getOrDefault(new Account(user, home), 0L) + moreBytes > allowedBytes(home)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void measure(Holder holder, Holding holding) {
