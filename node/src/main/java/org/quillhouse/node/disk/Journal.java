@@ -12,6 +12,9 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.text.codec.ByteReader;
@@ -41,7 +44,9 @@ final class Journal {
   private static final int OVERHEAD_BYTES = 200;
 
   private static final int MOST_SPARE_BYTES = 128;
-  private static final int USUAL_CHANGE_BYTES = 22;
+  private static final int USUAL_VALUES_A_CHANGE = 3;
+  private static final int KEPT_DRAFT_BYTES = 64 << 10;
+  private static final byte[] NO_RECORD = {};
 
   private static final int VALUE = 0;
   private static final int KEY_REPLACED = 1;
@@ -53,16 +58,15 @@ final class Journal {
 
   /// One write.
   ///
-  /// @param rewritten for each change, the waiting value that it was written as a difference from
+  /// @param record empty if the write has none
+  /// @param rewritten the waiting values that the record has differences from, in order
   /// @param stored what RocksDB is to be given
   /// @param showsEarly whether RocksDB would show part of the write before [#apply] shows the rest
   record Plan(
-      List<Disk.Change> changes,
-      boolean mayWait,
-      List<@Nullable Waiting> rewritten,
+      byte[] record,
+      List<Waiting> rewritten,
       List<Disk.Change> stored,
       int checkpointed,
-      int recordBytes,
       boolean showsEarly) {}
 
   /// It is comparable so that ids which were chosen to collide cannot make the hash map slow.
@@ -109,12 +113,15 @@ final class Journal {
     /// order, and this finds them without hashing.
     @Nullable Waiting successor;
 
+    /// The very array in which its key last came.
+    byte @Nullable [] askedAs;
+
     boolean isForgotten;
 
     Waiting(long number, byte[] key, byte[] value, long sinceRecord, long sinceBytes) {
       super(key);
       this.number = number;
-      this.buffer = value.clone();
+      this.buffer = value;
       this.length = value.length;
       this.sinceRecord = sinceRecord;
       this.sinceBytes = sinceBytes;
@@ -128,6 +135,11 @@ final class Journal {
   private final long windowBytes;
   private final SequencedMap<Key, Waiting> oldestFirst = new LinkedHashMap<>();
   private final NavigableMap<byte[], Waiting> sorted = new TreeMap<>(Arrays::compareUnsigned);
+
+  // For planning: the changes of the record, and one value.
+  private final ByteWriter out = new ByteWriter();
+  private final ByteWriter value = new ByteWriter();
+
   private @Nullable Waiting lastFound;
   private long firstRecord;
   private long nextRecord;
@@ -157,67 +169,67 @@ final class Journal {
       throw new MalformedException("record " + nextRecord + " is missing");
     }
     nextRecord = number;
-    var in = new ByteReader(record.value());
+    apply(record.value(), byNumber::get, it -> byNumber.put(it.number, it));
+  }
+
+  /// @param numbered gives null for a value whose first record is gone, which shows that a
+  ///   checkpoint has this change
+  private void apply(
+      byte[] record, LongFunction<@Nullable Waiting> numbered, Consumer<Waiting> onKept) {
+    var in = new ByteReader(record);
     nextNumber = in.readVarint();
     for (int left = in.readInt(); left > 0; left--) {
       int kind = in.readByte();
       switch (kind) {
-        case VALUE -> byNumber.put(nextNumber, keep(in.readBytes(), in.readBytes()));
-        case REWRITE -> replayRewrite(byNumber.get(in.readVarint()), in);
+        case VALUE -> onKept.accept(keep(in.readBytes(), in.readBytes()));
+        case REWRITE -> rewrite(numbered.apply(in.readVarint()), in);
         case KEY_REPLACED -> forget(in.readBytes());
         case RANGE_REPLACED -> forget(in.readBytes(), in.readBytes());
         default -> throw new MalformedException("a record has a change of kind " + kind);
       }
     }
-    count(record.value().length);
+    nextRecord++;
+    totalBytes += record.length;
   }
 
-  /// @param known null if its first record is gone, which shows that a checkpoint has this change
-  private void replayRewrite(@Nullable Waiting known, ByteReader in) {
-    var head = new byte[HEAD_BYTES];
-    for (int at = 0; at < HEAD_BYTES; at++) {
-      head[at] = (byte) in.readByte();
+  private void rewrite(@Nullable Waiting known, ByteReader in) {
+    byte[] into = known == null ? new byte[HEAD_BYTES] : known.buffer;
+    if (into.length < HEAD_BYTES) {
+      throw new MalformedException("a record builds on more than the value has");
     }
+    in.readInto(into, 0, HEAD_BYTES);
     int same = in.readInt();
-    byte[] tail = in.readBytes();
-    if (known != null) {
-      if (same > known.length - HEAD_BYTES) {
-        throw new MalformedException("a record builds on more than the value has");
-      }
-      rewrite(
-          known,
-          ByteBuffer.allocate(HEAD_BYTES + same + tail.length)
-              .put(head)
-              .put(known.buffer, HEAD_BYTES, same)
-              .put(tail)
-              .array());
+    if (known == null) {
+      in.readBytes();
+      return;
     }
+    if (same > known.length - HEAD_BYTES) {
+      throw new MalformedException("a record builds on more than the value has");
+    }
+    int tailBytes = in.readCount();
+    known.length = HEAD_BYTES + same + tailBytes;
+    if (known.length > into.length) {
+      int capacity = Math.clamp(2L * into.length, known.length, known.length + MOST_SPARE_BYTES);
+      memoryBytes += capacity - into.length;
+      known.buffer = Arrays.copyOf(into, capacity);
+    }
+    in.readInto(known.buffer, HEAD_BYTES + same, tailBytes);
   }
 
   /// @param mayWait whether small values are to wait here, and not go straight to RocksDB
   Plan plan(List<Disk.Change> changes, boolean mayWait) {
     if (changes.isEmpty() || (!mayWait && firstRecord == nextRecord)) {
-      return new Plan(List.of(), false, List.of(), changes, 0, 0, false);
+      return new Plan(NO_RECORD, List.of(), changes, 0, false);
     }
     var stored = new ArrayList<Disk.Change>();
     int checkpointed = checkpoint(stored);
-    boolean showsEarly = false;
-    var rewritten = new ArrayList<@Nullable Waiting>(changes.size());
-    var out = new ByteWriter(USUAL_CHANGE_BYTES * (1 + changes.size()));
-    out.writeVarint(nextNumber);
-    out.writeVarint(changes.size());
-    for (Disk.Change change : changes) {
-      if (mayWait && change instanceof Disk.Put put && isSmall(put)) {
-        rewritten.add(writeValue(put, out));
-      } else {
-        writeReplaced(change, out);
-        rewritten.add(null);
-        stored.add(change);
-        showsEarly = true;
-      }
-    }
-    stored.add(new Disk.Put(keyOf(nextRecord), out.toBytes()));
-    return new Plan(changes, mayWait, rewritten, stored, checkpointed, out.size(), showsEarly);
+    int storedBefore = stored.size();
+    var draft = new Draft(stored, mayWait, changes.size());
+    changes.forEach(draft::add);
+    boolean showsEarly = stored.size() > storedBefore;
+    byte[] record = draft.toRecord();
+    stored.add(new Disk.Put(keyOf(nextRecord), record));
+    return new Plan(record, draft.rewritten, stored, checkpointed, showsEarly);
   }
 
   /// A write that checkpoints every waiting value and deletes every record, since a record still
@@ -227,26 +239,17 @@ final class Journal {
     oldestFirst.values().forEach(it -> stored.add(new Disk.Put(it.key, it.value())));
     stored.add(new Disk.DeleteRange(START, END));
     firstRecord = nextRecord;
-    return new Plan(List.of(), false, List.of(), stored, oldestFirst.size(), 0, false);
+    return new Plan(NO_RECORD, List.of(), stored, oldestFirst.size(), false);
   }
 
-  /// Call it once the plan is durable.
+  /// Call it once the plan is durable. It does what a replay of its record would.
   void apply(Plan plan) {
     for (int left = plan.checkpointed(); left > 0; left--) {
       forget(oldestFirst.sequencedValues().getFirst().key);
     }
-    for (int index = 0; index < plan.changes().size(); index++) {
-      Waiting known = plan.rewritten().get(index);
-      switch (plan.changes().get(index)) {
-        case Disk.Put put when known != null -> rewrite(known, put.value());
-        case Disk.Put put when plan.mayWait() && isSmall(put) -> keep(put.key(), put.value());
-        case Disk.Put put -> forget(put.key());
-        case Disk.Delete delete -> forget(delete.key());
-        case Disk.DeleteRange range -> forget(range.from(), range.to());
-      }
-    }
-    if (plan.recordBytes() > 0) {
-      count(plan.recordBytes());
+    if (plan.record().length > 0) {
+      Iterator<Waiting> rewritten = plan.rewritten().iterator();
+      apply(plan.record(), _ -> rewritten.next(), _ -> {});
     }
   }
 
@@ -291,42 +294,6 @@ final class Journal {
     return count;
   }
 
-  /// Returns the waiting value that it has written a difference from, if any.
-  private @Nullable Waiting writeValue(Disk.Put put, ByteWriter out) {
-    Waiting known = claim(put.key());
-    byte[] value = put.value();
-    if (known == null || Math.min(value.length, known.length) < HEAD_BYTES) {
-      write(out, VALUE, put.key()).writeBytes(value);
-      return null;
-    }
-    int differsAt =
-        Arrays.mismatch(value, HEAD_BYTES, value.length, known.buffer, HEAD_BYTES, known.length);
-    int tailAt = differsAt < 0 ? value.length : HEAD_BYTES + differsAt;
-    out.writeByte(REWRITE);
-    out.writeVarint(known.number);
-    writeRange(out, value, 0, HEAD_BYTES);
-    out.writeVarint(tailAt - HEAD_BYTES);
-    out.writeVarint(value.length - tailAt);
-    writeRange(out, value, tailAt, value.length);
-    return known;
-  }
-
-  private void writeReplaced(Disk.Change change, ByteWriter out) {
-    switch (change) {
-      case Disk.Put put -> writeReplaced(put.key(), out);
-      case Disk.Delete delete -> writeReplaced(delete.key(), out);
-      case Disk.DeleteRange range -> {
-        waitingIn(range.from(), range.to()).forEach(it -> claim(it.key()));
-        write(out, RANGE_REPLACED, range.from()).writeBytes(range.to());
-      }
-    }
-  }
-
-  private void writeReplaced(byte[] key, ByteWriter out) {
-    claim(key);
-    write(out, KEY_REPLACED, key);
-  }
-
   /// The key's waiting value, unless the record that is being planned has already changed it.
   private @Nullable Waiting claim(byte[] key) {
     Waiting known = find(key);
@@ -339,8 +306,11 @@ final class Journal {
 
   private @Nullable Waiting find(byte[] key) {
     Waiting found = lastFound == null ? null : lastFound.successor;
-    if (found == null || found.key != key || found.isForgotten) {
+    if (found == null || found.askedAs != key || found.isForgotten) {
       found = oldestFirst.get(new Key(key));
+      if (found != null && found.askedAs != key) {
+        found.askedAs = key;
+      }
       if (lastFound != null
           && !lastFound.isForgotten
           && (lastFound.successor == null || lastFound.successor.isForgotten)) {
@@ -360,17 +330,6 @@ final class Journal {
     return added;
   }
 
-  private void rewrite(Waiting known, byte[] value) {
-    if (value.length > known.buffer.length) {
-      int capacity =
-          Math.clamp(2L * known.buffer.length, value.length, value.length + MOST_SPARE_BYTES);
-      memoryBytes += capacity - known.buffer.length;
-      known.buffer = new byte[capacity];
-    }
-    System.arraycopy(value, 0, known.buffer, 0, value.length);
-    known.length = value.length;
-  }
-
   private void forget(byte[] key) {
     Waiting known = oldestFirst.remove(new Key(key));
     if (known != null) {
@@ -387,32 +346,98 @@ final class Journal {
     }
   }
 
-  private void count(int recordBytes) {
-    nextRecord++;
-    totalBytes += recordBytes;
-  }
-
-  private static boolean isSmall(Disk.Put put) {
-    return put.value().length <= MAX_WAITING_BYTES;
-  }
-
   private static int bytesOf(Waiting waiting) {
     return OVERHEAD_BYTES + waiting.key.length + waiting.buffer.length;
   }
 
-  private static void writeRange(ByteWriter out, byte[] value, int from, int to) {
-    for (int at = from; at < to; at++) {
-      out.writeByte(value[at]);
-    }
-  }
-
-  private static ByteWriter write(ByteWriter out, int kind, byte[] key) {
-    out.writeByte(kind);
-    out.writeBytes(key);
-    return out;
-  }
-
   private static byte[] keyOf(long record) {
     return ByteBuffer.allocate(START.length + Long.BYTES).put(START).putLong(record).array();
+  }
+
+  /// The record that is being planned.
+  private final class Draft {
+    final List<Waiting> rewritten;
+    private final List<Disk.Change> stored;
+    private final boolean mayWait;
+    private final BiConsumer<byte[], ByteWriter> addOne = this::addOneOfSeveral;
+    private int count;
+
+    /// @param stored gets the changes that go straight to RocksDB
+    Draft(List<Disk.Change> stored, boolean mayWait, int changes) {
+      this.stored = stored;
+      this.mayWait = mayWait;
+      rewritten = new ArrayList<>(USUAL_VALUES_A_CHANGE * changes);
+      out.clear();
+    }
+
+    void add(Disk.Change change) {
+      switch (change) {
+        case Disk.Puts puts -> puts.forEach(value, addOne);
+        case Disk.Put(byte[] key, byte[] bytes) when waits(bytes.length) ->
+            addWaiting(key, bytes, bytes.length);
+        case Disk.Put put -> addReplaced(put.key(), put);
+        case Disk.Delete delete -> addReplaced(delete.key(), delete);
+        case Disk.DeleteRange range -> {
+          waitingIn(range.from(), range.to()).forEach(it -> claim(it.key()));
+          begin(RANGE_REPLACED).writeBytes(range.from());
+          out.writeBytes(range.to());
+          stored.add(range);
+        }
+      }
+    }
+
+    byte[] toRecord() {
+      value.clear().writeVarint(nextNumber);
+      value.writeVarint(count);
+      byte[] record = Arrays.copyOf(value.array(), value.size() + out.size());
+      System.arraycopy(out.array(), 0, record, value.size(), out.size());
+      if (out.capacity() > KEPT_DRAFT_BYTES) {
+        out.clear().resize(KEPT_DRAFT_BYTES);
+      }
+      return record;
+    }
+
+    private boolean waits(int valueBytes) {
+      return mayWait && valueBytes <= MAX_WAITING_BYTES;
+    }
+
+    private void addOneOfSeveral(byte[] key, ByteWriter bytes) {
+      if (waits(bytes.size())) {
+        addWaiting(key, bytes.array(), bytes.size());
+      } else {
+        addReplaced(key, new Disk.Put(key, Arrays.copyOf(bytes.array(), bytes.size())));
+      }
+    }
+
+    /// The value is the first `length` of `bytes`.
+    private void addWaiting(byte[] key, byte[] bytes, int length) {
+      Waiting known = claim(key);
+      int tailAt = 0;
+      if (known == null || Math.min(length, known.length) < HEAD_BYTES) {
+        begin(VALUE).writeBytes(key);
+      } else {
+        int differsAt =
+            Arrays.mismatch(bytes, HEAD_BYTES, length, known.buffer, HEAD_BYTES, known.length);
+        tailAt = differsAt < 0 ? length : HEAD_BYTES + differsAt;
+        rewritten.add(known);
+        begin(REWRITE).writeVarint(known.number);
+        out.writeRange(bytes, 0, HEAD_BYTES);
+        out.writeVarint(tailAt - HEAD_BYTES);
+      }
+      out.writeVarint(length - tailAt);
+      out.writeRange(bytes, tailAt, length);
+    }
+
+    private void addReplaced(byte[] key, Disk.Change change) {
+      claim(key);
+      begin(KEY_REPLACED).writeBytes(key);
+      stored.add(change);
+    }
+
+    private ByteWriter begin(int kind) {
+      count++;
+      out.writeByte(kind);
+      return out;
+    }
   }
 }

@@ -10,6 +10,7 @@ import org.quillhouse.node.signoff.Erasure;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.StoryWrite;
 
 /// Applies the [Erasure] to whatever this node writes, so no repair, refill, move or laptop can
 /// bring purged words back, whichever way they come. It runs on the disk's thread. A key's write
@@ -40,18 +41,31 @@ final class WriteFilter implements UnaryOperator<List<Disk.Change>> {
   @Override
   public List<Disk.Change> apply(List<Disk.Change> changes) {
     BitSet purged = positions;
-    List<Disk.Change> left = changes;
-    for (int index = 0; !purged.isEmpty() && index < changes.size(); index++) {
-      if (changes.get(index) instanceof Disk.Put put
-          && DiskLayout.mayBeInternalOrAt(put.key(), purged)) {
-        Optional<Disk.Change> instead = insteadOf(put.key(), put.value());
-        if (instead.isPresent()) {
-          left = left == changes ? new ArrayList<>(changes) : left;
-          left.set(index, instead.get());
-        }
-      }
+    if (purged.isEmpty() || changes.stream().noneMatch(it -> mayChange(it, purged))) {
+      return changes;
     }
-    return left;
+    var left = new ArrayList<Disk.Change>(changes.size());
+    changes.forEach(change -> addWhatIsLeft(change, purged, left));
+    return left.equals(changes) ? changes : left;
+  }
+
+  private void addWhatIsLeft(Disk.Change change, BitSet purged, List<Disk.Change> left) {
+    if (!mayChange(change, purged)) {
+      left.add(change);
+    } else if (change instanceof Disk.Puts puts) {
+      puts.separately().forEach(put -> addWhatIsLeft(put, purged, left));
+    } else if (change instanceof Disk.Put(byte[] key, byte[] value)) {
+      left.add(insteadOf(key, value).orElse(change));
+    }
+  }
+
+  private static boolean mayChange(Disk.Change change, BitSet purged) {
+    return switch (change) {
+      case StoryWrite write -> DiskLayout.mayBeInternalOrAt(write.keys().time(), purged);
+      case Disk.Puts _ -> true;
+      case Disk.Put put -> DiskLayout.mayBeInternalOrAt(put.key(), purged);
+      case Disk.Delete _, Disk.DeleteRange _ -> false;
+    };
   }
 
   /// What takes the place of an entry, unless it may be stored as it is.

@@ -34,6 +34,7 @@ final class JournalTest {
       for (Disk.Change change : changes) {
         switch (change) {
           case Disk.Put(byte[] key, byte[] value) -> entries.put(key, value);
+          case Disk.Puts puts -> apply(puts.separately());
           case Disk.Delete(byte[] key) -> entries.remove(key);
           case Disk.DeleteRange(byte[] from, byte[] to) ->
               entries
@@ -155,16 +156,29 @@ final class JournalTest {
   }
 
   private static Disk.Change someChange(Random random) {
+    return switch (random.nextInt(30)) {
+      case 0 -> new Disk.DeleteRange(someKey(random), someKey(random));
+      case 1, 2, 3 -> new Disk.Delete(someKey(random));
+      case 4, 5, 6, 7, 8 -> together(Stream.generate(() -> somePut(random)).limit(3).toList());
+      default -> somePut(random);
+    };
+  }
+
+  private static Disk.Puts together(List<Disk.Put> puts) {
+    return (value, each) ->
+        puts.forEach(put -> {
+          value.clear().writeRange(put.value(), 0, put.value().length);
+          each.accept(put.key(), value);
+        });
+  }
+
+  private static Disk.Put somePut(Random random) {
     var value = new byte[random.nextInt(8) == 0 ? 600 : random.nextInt(60)];
     // Mostly zeros, so that a key's values share their beginnings.
     if (value.length > 0) {
       value[random.nextInt(value.length)] = (byte) random.nextInt();
     }
-    return switch (random.nextInt(30)) {
-      case 0 -> new Disk.DeleteRange(someKey(random), someKey(random));
-      case 1, 2, 3 -> new Disk.Delete(someKey(random));
-      default -> new Disk.Put(someKey(random), value);
-    };
+    return new Disk.Put(someKey(random), value);
   }
 
   private static byte[] someKey(Random random) {

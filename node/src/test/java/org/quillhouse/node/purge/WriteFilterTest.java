@@ -14,13 +14,18 @@ import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.archive.Purges;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.signoff.Erasure;
+import org.quillhouse.sync.ChangeTime;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Section;
 import org.quillhouse.sync.node.storage.PackedStories;
+import org.quillhouse.sync.node.storage.StoryForm;
+import org.quillhouse.sync.node.storage.StoryWrite;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.GrowingBatch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
@@ -51,6 +56,26 @@ final class WriteFilterTest {
     assertThat(filter.apply(changes))
         .hasSameSizeAs(changes)
         .allMatch(Disk.Delete.class::isInstance);
+  }
+
+  @Test
+  void ofAKeyInAPurgedStoryOnlyTheDigestIsStored() {
+    var shards = new Shards(16);
+    var record = new GrowingBatch(0);
+    Batch.decode(TYPED, Integer.MAX_VALUE).forEach(record::add);
+    var key =
+        new StoryWrite(
+            StoryWrite.Keys.of(shards, "ban.2"),
+            DiskLayout.batch("ban.2", Section.LOG, 0),
+            record.soFar(),
+            /* digest= */ 7,
+            StoryForm.LOGGED,
+            new ChangeTime(1, 2));
+
+    assertThat(filter.apply(List.of(key)))
+        .filteredOn(it -> !(it instanceof Disk.Delete))
+        .extracting(it -> ((Disk.Put) it).key())
+        .containsExactly(DiskLayout.digestKey(shards, "ban.2"));
   }
 
   @Test

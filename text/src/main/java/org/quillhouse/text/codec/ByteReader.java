@@ -20,7 +20,7 @@ public final class ByteReader {
   private static final String[] ASCII_KEYS =
       IntStream.range(0, 128).mapToObj(Character::toString).toArray(String[]::new);
 
-  private static final VarHandle LONGS =
+  static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private byte[] bytes;
@@ -211,7 +211,8 @@ public final class ByteReader {
     return true;
   }
 
-  private int skip(int length) {
+  /// Returns where the bytes that it has passed begin.
+  int skip(int length) {
     if (length > end - at) {
       throw new MalformedException("the bytes end too soon");
     }

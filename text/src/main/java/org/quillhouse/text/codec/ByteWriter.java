@@ -9,7 +9,7 @@ import org.quillhouse.text.edit.Author;
 /// Writes the primitives of `docs/integrate/encoding.md` into a growing array. For one thread.
 public final class ByteWriter {
   /// The most that [#take] keeps for the next use.
-  private static final int KEPT_BYTES = 256;
+  private static final int KEPT_BYTES = 1_024;
 
   private static final int SHORT_CHARS = 32;
 
@@ -48,10 +48,9 @@ public final class ByteWriter {
 
   /// Eight bytes, highest first.
   public void writeLong(long value) {
-    makeRoom(8);
-    for (int shift = 56; shift >= 0; shift -= 8) {
-      bytes[size++] = (byte) (value >>> shift);
-    }
+    makeRoom(Long.BYTES);
+    ByteReader.LONGS.set(bytes, size, value);
+    size += Long.BYTES;
   }
 
   public void writeBoolean(boolean value) {
@@ -106,8 +105,15 @@ public final class ByteWriter {
     return written;
   }
 
-  void clear() {
+  /// Starts again in the same array, so nothing that this writer has given out may be in use.
+  public ByteWriter clear() {
     size = 0;
+    return this;
+  }
+
+  /// The array whose first [#size] bytes are what has been written, for reading only.
+  public byte[] array() {
+    return bytes;
   }
 
   void writeAscii(String value) {
@@ -118,13 +124,14 @@ public final class ByteWriter {
   }
 
   void writeRaw(byte[] value, int length) {
-    makeRoom(length);
-    System.arraycopy(value, 0, bytes, size, length);
-    size += length;
+    writeRange(value, 0, length);
   }
 
-  void copyTo(ByteWriter other) {
-    other.writeRaw(bytes, size);
+  /// Only the bytes, and not their number.
+  public void writeRange(byte[] value, int from, int to) {
+    makeRoom(to - from);
+    System.arraycopy(value, from, bytes, size, to - from);
+    size += to - from;
   }
 
   public int capacity() {

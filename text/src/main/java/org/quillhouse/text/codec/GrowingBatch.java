@@ -5,6 +5,23 @@ import org.quillhouse.text.edit.Edit;
 /// A [Batch] in row form that edits can be added to, and that encodes each only once. For one
 /// thread.
 public final class GrowingBatch {
+  /// The edits up to some moment. It copies nothing, since rows never change, and may go to another
+  /// thread.
+  public record SoFar(byte[] rows, int rowBytes, int count) {
+    /// Writes what [Batch#encode] gives for them.
+    public void writeTo(ByteWriter out) {
+      out.writeByte(Batch.ROWS);
+      out.writeVarint(count);
+      out.writeRaw(rows, rowBytes);
+    }
+
+    public byte[] toBytes() {
+      var out = new ByteWriter(2 + rowBytes);
+      writeTo(out);
+      return out.toBytes();
+    }
+  }
+
   private final ByteWriter rows;
   private final EditWriter writer;
   private int count;
@@ -20,12 +37,11 @@ public final class GrowingBatch {
     count++;
   }
 
-  /// What [Batch#encode] gives for the edits so far.
-  public byte[] toBytes() {
-    var out = new ByteWriter(2 + rows.size());
-    out.writeByte(Batch.ROWS);
-    out.writeVarint(count);
-    rows.copyTo(out);
-    return out.toBytes();
+  public int rowBytes() {
+    return rows.size();
+  }
+
+  public SoFar soFar() {
+    return new SoFar(rows.array(), rows.size(), count);
   }
 }

@@ -1,10 +1,14 @@
 package org.quillhouse.sync.node.env;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.quillhouse.text.codec.ByteWriter;
 
 /// A node's disk: keys and values, sorted by key as unsigned bytes. `DiskLayout` says what is on
 /// it.
@@ -17,6 +21,20 @@ public interface Disk {
   sealed interface Change {}
 
   record Put(byte[] key, byte[] value) implements Change {}
+
+  /// Several [Put]s whose values are made only when they are needed, on any thread.
+  non-sealed interface Puts extends Change {
+    /// Gives each key in order, with its value, for which it uses `value` again each time.
+    void forEach(ByteWriter value, BiConsumer<byte[], ByteWriter> each);
+
+    default List<Change> separately() {
+      var puts = new ArrayList<Change>();
+      forEach(
+          new ByteWriter(),
+          (key, value) -> puts.add(new Put(key, Arrays.copyOf(value.array(), value.size()))));
+      return puts;
+    }
+  }
 
   record Delete(byte[] key) implements Change {}
 

@@ -17,9 +17,10 @@ import org.quillhouse.text.history.Version;
 /// The records of edits and of pledges that follow one story's snapshot on disk.
 ///
 /// While the last record is small, a write replaces it with a longer one. The disk's journal keeps
-/// a value that is rewritten in memory, so some tens of keystrokes cost the store one entry.
+/// a value that is rewritten in memory, so some tens of keystrokes cost the store one entry. Each
+/// write must end with [#takeGrown].
 final class LogRecords {
-  private static final int FULL_BYTES = 256;
+  private static final int FULL_BYTES = 254;
   private static final int ROW_BYTES = 16;
   private static final int FULL_PLEDGES = 8;
 
@@ -30,6 +31,7 @@ final class LogRecords {
   private int pledgeRecords;
   private int additions;
   private @Nullable GrowingBatch lastEdits;
+  private boolean hasGrown;
   private byte[] lastEditsKey = {};
   private @Nullable OpenPledges lastPledges;
 
@@ -68,17 +70,35 @@ final class LogRecords {
     for (int i = 0; i < edits.size(); i++) {
       last.add(edits.get(i));
     }
-    byte[] batch = last.toBytes();
-    changes.add(new Disk.Put(lastEditsKey, batch));
+    hasGrown = true;
     additions++;
-    if (batch.length >= FULL_BYTES) {
-      lastEdits = null;
+    if (last.rowBytes() >= FULL_BYTES) {
+      closeLast(changes);
     }
   }
 
   void addBatch(byte[] batch, List<Disk.Change> changes) {
+    closeLast(changes);
     changes.add(new Disk.Put(DiskLayout.batch(story, Section.LOG, editRecords++), batch));
     additions++;
+  }
+
+  /// The last record, if it has grown since the last call and is in no change yet.
+  GrowingBatch.@Nullable SoFar takeGrown() {
+    GrowingBatch.SoFar grown = hasGrown && lastEdits != null ? lastEdits.soFar() : null;
+    hasGrown = false;
+    return grown;
+  }
+
+  byte[] lastKey() {
+    return lastEditsKey;
+  }
+
+  private void closeLast(List<Disk.Change> changes) {
+    GrowingBatch.SoFar grown = takeGrown();
+    if (grown != null) {
+      changes.add(new Disk.Put(lastEditsKey, grown.toBytes()));
+    }
     lastEdits = null;
   }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.quillhouse.sync.ChangeTime;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -13,6 +12,7 @@ import org.quillhouse.sync.node.storage.DiskLayout.Section;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.node.storage.ShardDigests;
 import org.quillhouse.sync.node.storage.StoryForm;
+import org.quillhouse.sync.node.storage.StoryWrite;
 import org.quillhouse.sync.protocol.ValueCodecs;
 import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.codec.Batch;
@@ -33,9 +33,7 @@ public final class StoryLog implements GroupCommit.Writer {
   }
 
   private final String story;
-  private final long storyHash;
-  private final byte[] digestKey;
-  private final byte[] changeTimeKey;
+  private final StoryWrite.Keys keys;
   private final LogRecords records;
   private final StoryReplica replica;
   private final SnapshotPages pages;
@@ -71,7 +69,6 @@ public final class StoryLog implements GroupCommit.Writer {
       GroupCommit commit,
       Listener listener) {
     this.story = story;
-    this.storyHash = Shards.hash(story);
     this.replica = loaded.replica();
     this.pages = loaded.pages();
     this.digests = digests;
@@ -79,8 +76,7 @@ public final class StoryLog implements GroupCommit.Writer {
     this.context = context;
     this.commit = commit;
     this.listener = listener;
-    this.digestKey = DiskLayout.digestKey(context.shards(), story);
-    this.changeTimeKey = DiskLayout.batch(story, Section.CHANGED, 0);
+    this.keys = StoryWrite.Keys.of(context.shards(), story);
     this.records = new LogRecords(story, loaded);
     this.pagesWritten = loaded.pages().size();
     this.durableDigest = loaded.replica().digest();
@@ -158,7 +154,6 @@ public final class StoryLog implements GroupCommit.Writer {
       // Already now, since anti-entropy may read the new digest before this write is confirmed.
       digests.setForm(story, form);
     }
-    changes.add(new Disk.Put(digestKey, DiskLayout.digestValue(digest, form)));
 
     List<Vote> reached = reach();
     List<AuthorProgress> pledgers = pledging.isEmpty() ? List.of() : List.copyOf(pledging);
@@ -172,9 +167,7 @@ public final class StoryLog implements GroupCommit.Writer {
       whenDurable.add(() -> context.onStoryStateWritten(story));
     }
     ChangeTime time = digest == durableDigest ? null : Objects.requireNonNull(dating.time());
-    if (time != null) {
-      changes.add(DiskLayout.changeTime(changeTimeKey, time));
-    }
+    changes.add(new StoryWrite(keys, records.lastKey(), records.takeGrown(), digest, form, time));
     forgetUnwritten();
     writing = true;
     int disputesWritten = disputes;
@@ -184,7 +177,7 @@ public final class StoryLog implements GroupCommit.Writer {
       }
       writing = false;
       disputesOnDisk = disputesWritten;
-      digests.change(storyHash, durableDigest, digest);
+      digests.change(keys.storyHash(), durableDigest, digest);
       if (form == StoryForm.QUIET) {
         digests.setForm(story, form);
       }

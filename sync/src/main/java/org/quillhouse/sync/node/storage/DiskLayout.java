@@ -289,13 +289,7 @@ public final class DiskLayout {
   }
 
   public static Disk.Put changeTime(String story, ChangeTime time) {
-    return changeTime(batch(story, Section.CHANGED, 0), time);
-  }
-
-  public static Disk.Put changeTime(byte[] key, ChangeTime time) {
-    var out = new ByteWriter(2 * Long.BYTES);
-    ValueCodecs.writeTime(out, time);
-    return new Disk.Put(key, out.toBytes());
+    return put(batch(story, Section.CHANGED, 0), out -> ValueCodecs.writeTime(out, time));
   }
 
   /// What an entry under a [#storyPrefix] holds, if that is a [#changeTime].
@@ -327,7 +321,9 @@ public final class DiskLayout {
 
   public static void explain(List<Disk.Change> changes, Observer observer) {
     for (Disk.Change change : changes) {
-      if (change instanceof Disk.Put(byte[] key, byte[] value) && key[0] == 'd') {
+      if (change instanceof StoryWrite write) {
+        observer.onStoryWritten(write.keys().story(), write.digest());
+      } else if (change instanceof Disk.Put(byte[] key, byte[] value) && key[0] == 'd') {
         var entry = new Disk.Entry(key, value);
         observer.onStoryWritten(storyOf(entry), digestOf(entry));
       } else if (change instanceof Disk.DeleteRange(byte[] from, byte[] _) && from[0] == 'd') {
@@ -426,11 +422,15 @@ public final class DiskLayout {
 
   public static byte[] digestValue(long digest, StoryForm form) {
     var out = new ByteWriter(Long.BYTES + (form == StoryForm.QUIET ? 0 : 1));
+    writeDigest(out, digest, form);
+    return out.toBytes();
+  }
+
+  static void writeDigest(ByteWriter out, long digest, StoryForm form) {
     out.writeLong(digest);
     if (form != StoryForm.QUIET) {
       out.writeByte(form == StoryForm.LOGGED ? MARK_OF_LOGGED : MARK_OF_DISPUTED);
     }
-    return out.toBytes();
   }
 
   static StoryForm formOf(Disk.Entry digest) {

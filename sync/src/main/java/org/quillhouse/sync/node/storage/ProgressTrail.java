@@ -51,12 +51,17 @@ public final class ProgressTrail {
 
   static DiskProgress after(DiskProgress last, List<Disk.Change> changes) {
     var hash = new CRC32C();
+    long stories = 0;
     for (Disk.Change change : changes) {
-      if (change instanceof Disk.Put(byte[] key, byte[] value)) {
+      if (change instanceof StoryWrite write) {
+        // A digest is a hash of all of a story's edits already.
+        stories = 31 * (stories + write.digest()) + write.keys().storyHash();
+      } else if (change instanceof Disk.Put(byte[] key, byte[] value)) {
         hash.update(key);
         hash.update(value);
       }
     }
-    return new DiskProgress(last.incarnation(), last.writes() + 1 + (hash.getValue() & STEP_MASK));
+    long step = (hash.getValue() + Long.hashCode(stories)) & STEP_MASK;
+    return new DiskProgress(last.incarnation(), last.writes() + 1 + step);
   }
 }

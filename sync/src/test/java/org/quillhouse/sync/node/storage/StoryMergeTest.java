@@ -232,6 +232,7 @@ class StoryMergeTest {
       if (outcome instanceof StoryMerge.Write write) {
         for (Disk.Change change : write.changes()) {
           switch (change) {
+            case Disk.Puts puts -> throw new AssertionError("a merge makes no " + puts);
             case Disk.Put(byte[] key, byte[] value) -> entries.put(key, value);
             case Disk.Delete(byte[] key) -> entries.remove(key);
             case Disk.DeleteRange(byte[] from, byte[] to) -> entries.subMap(from, to).clear();

@@ -44,6 +44,7 @@ public final class DurableState implements Disk.View {
             destructive |= forget(key);
           }
         }
+        case Disk.Puts puts -> destructive |= apply(puts.separately());
         case Disk.Delete(byte[] key) -> {
           entries.remove(key);
           destructive |= forget(key);
