@@ -60,9 +60,14 @@ public final class EditLists {
     return rest;
   }
 
+  /// Whether there are some, and [#cut] would leave them together.
+  public static boolean areOneMessage(List<Edit> edits) {
+    return !edits.isEmpty() && weightUpToFull(edits) <= MESSAGE_WEIGHT;
+  }
+
   /// Cuts between transactions. One that is too heavy by itself gets messages of its own.
   public static List<List<Edit>> cut(List<Edit> edits) {
-    if (!edits.isEmpty() && weightUpToFull(edits) <= MESSAGE_WEIGHT) {
+    if (areOneMessage(edits)) {
       return List.of(edits);
     }
     var messages = new ArrayList<List<Edit>>(1);

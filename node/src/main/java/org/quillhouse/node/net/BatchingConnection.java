@@ -19,6 +19,7 @@ public abstract class BatchingConnection implements Connection {
 
   private long sentBytes;
   private long flushedBytes;
+  private int lastCount;
   private boolean urgent;
   private boolean deferred;
   private boolean ended;
@@ -105,6 +106,7 @@ public abstract class BatchingConnection implements Connection {
     if (messages != null && isEstablished()) {
       long bytes = sentBytes - flushedBytes;
       waiting = null;
+      lastCount = messages.size();
       flushedBytes = sentBytes;
       write(messages, bytes);
     }
@@ -112,7 +114,7 @@ public abstract class BatchingConnection implements Connection {
 
   private boolean enqueue(byte[] message) {
     if (!ended) {
-      waiting = waiting == null ? new ArrayList<>(2) : waiting;
+      waiting = waiting == null ? new ArrayList<>(lastCount + 2) : waiting;
       waiting.add(message);
       sentBytes += message.length;
     }

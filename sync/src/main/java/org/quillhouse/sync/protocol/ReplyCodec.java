@@ -98,7 +98,9 @@ public final class ReplyCodec {
       case Edits(int subscriptionId, byte[] batch, var tags) -> {
         begin(out, EDITS, subscriptionId);
         out.writeBytes(batch);
-        tags.forEach(out::writeLong);
+        for (int i = 0; i < tags.size(); i++) {
+          out.writeLong(tags.get(i));
+        }
       }
       case Saved(int subscriptionId, var acks) -> {
         begin(out, SAVED, subscriptionId);
@@ -273,6 +275,9 @@ public final class ReplyCodec {
 
   /// They fill the rest of the message, which spares each keystroke a count.
   private static List<Long> readTags(ByteReader in) {
+    if (!in.hasMore()) {
+      return List.of();
+    }
     var tags = new ArrayList<Long>(1);
     while (in.hasMore()) {
       tags.add(in.readLong());

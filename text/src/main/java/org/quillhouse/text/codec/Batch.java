@@ -3,10 +3,12 @@ package org.quillhouse.text.codec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
 /// A list of edits as bytes, on the network and on disk. `docs/integrate/encoding.md` is the
@@ -53,8 +55,8 @@ public final class Batch {
   static void writeRows(List<? extends Edit> edits, ByteWriter out, EditWriter writer) {
     out.writeByte(ROWS);
     out.writeVarint(edits.size());
-    for (Edit edit : edits) {
-      writer.write(edit);
+    for (int i = 0; i < edits.size(); i++) {
+      writer.write(edits.get(i));
     }
   }
 
@@ -94,20 +96,50 @@ public final class Batch {
     return decodeAll(bytes, table, maxWeight);
   }
 
+  /// Like [#decode(byte[], AuthorTable, int)], but leaves out each edit that ends within the steps
+  /// that `known` counts for its author. It makes no objects of those that are plain typing.
+  public static List<Edit> decodeNews(
+      byte[] bytes, AuthorTable table, int maxWeight, ToIntFunction<Author> known) {
+    var news = new ArrayList<Edit>(0);
+    decodeEach(
+        bytes,
+        table,
+        maxWeight,
+        in -> {
+          int count = known.applyAsInt(in.table().get(in.author()));
+          if (in.skipIfWithin(count)) {
+            return Edit.BASE_WEIGHT;
+          }
+          Edit edit = in.edit();
+          if (edit.end() > count) {
+            news.add(edit);
+          }
+          return edit.weight();
+        });
+    return news;
+  }
+
   private static List<Edit> decodeAll(byte[] bytes, @Nullable AuthorTable table, int maxWeight) {
     var edits = new ArrayList<Edit>(1);
-    Taker each =
+    decodeEach(
+        bytes,
+        table,
+        maxWeight,
         in -> {
           Edit edit = in.edit();
           edits.add(edit);
           return edit.weight();
-        };
+        });
+    return edits;
+  }
+
+  private static void decodeEach(
+      byte[] bytes, @Nullable AuthorTable table, int maxWeight, Taker each) {
     if (bytes.length <= RowScratch.MOST_BYTES) {
       RowScratch.get().decode(bytes, table, maxWeight, each);
     } else {
       decode(bytes, table == null ? new AuthorTable() : table, maxWeight, each);
     }
-    return edits;
   }
 
   /// Consumes a batch's edits one at a time, and need not make an object of each.

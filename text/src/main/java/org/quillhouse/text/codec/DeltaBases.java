@@ -1,5 +1,7 @@
 package org.quillhouse.text.codec;
 
+import java.util.Arrays;
+
 /// Where each author's last edit in one batch ended, by the author's number in the table. Steps are
 /// encoded as distances from there.
 ///
@@ -7,6 +9,9 @@ package org.quillhouse.text.codec;
 /// stream has. The first author needs no table, since most batches have no other.
 final class DeltaBases {
   private static final int[] NO_PAIRS = {};
+
+  /// A table of up to this size serves the next batch too. It is enough for 128 authors.
+  private static final int KEPT_NUMBERS = 512;
 
   private int firstAuthor = -1;
   private int firstStep;
@@ -30,7 +35,7 @@ final class DeltaBases {
       firstStep = step;
       return;
     }
-    if (size == 0) {
+    if (pairs.length == 0) {
       pairs = new int[8];
     }
     int i = find(author);
@@ -46,6 +51,11 @@ final class DeltaBases {
   void clear() {
     firstAuthor = -1;
     firstStep = 0;
+    if (pairs.length > KEPT_NUMBERS) {
+      pairs = NO_PAIRS;
+    } else if (size > 0) {
+      Arrays.fill(pairs, 0);
+    }
     size = 0;
   }
 

@@ -186,6 +186,20 @@ public final class EditReader {
     return in.text();
   }
 
+  /// Passes a delete or an ASCII insert that ends within its author's first `count` steps, and says
+  /// whether this edit is one.
+  boolean skipIfWithin(int count) {
+    boolean deletes = kind == EditHeader.DELETE_FORWARD || kind == EditHeader.DELETE_BACKWARD;
+    if (kind == EditHeader.FIELD
+        || kind == EditHeader.SIGN_OFF
+        || (long) number + size > count
+        || !(deletes || hasAsciiText())) {
+      return false;
+    }
+    plainText().skip(deletes ? 0 : size);
+    return true;
+  }
+
   /// The size of the transaction that a stamped edit of `editSteps` begins, or 0.
   public int transactionSteps(int editSteps) {
     return (shape & EditHeader.EDIT_IS_TRANSACTION) != 0 ? editSteps : countedSteps;

@@ -9,9 +9,9 @@ import org.quillhouse.text.edit.Edit;
 /// node's garbage. They keep no table once a batch is done.
 final class RowScratch {
   /// For a larger batch, making them costs nothing to speak of.
-  static final int MOST_BYTES = 128;
+  static final int MOST_BYTES = 1_024;
 
-  static final int MOST_EDITS = 8;
+  static final int MOST_EDITS = 64;
 
   private static final ThreadLocal<RowScratch> OF_THREAD = ThreadLocal.withInitial(RowScratch::new);
 

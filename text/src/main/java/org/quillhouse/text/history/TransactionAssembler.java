@@ -36,6 +36,9 @@ public final class TransactionAssembler {
   /// Whether a transaction has stopped waiting since the edits that are put off were last tried.
   private boolean mayRetry;
 
+  /// False shows that nothing is kept back, which a node asks several times for each key.
+  private boolean mayKeepAny;
+
   public TransactionAssembler(KnownSteps known) {
     this.known = known;
   }
@@ -46,6 +49,7 @@ public final class TransactionAssembler {
     if (isEmpty() && !edit.needsSequel()) {
       return List.of(edit);
     }
+    mayKeepAny = true;
     var released = new ArrayList<Edit>();
     take(edit, released);
     while (mayRetry) {
@@ -105,6 +109,9 @@ public final class TransactionAssembler {
 
   /// Whether nothing is kept back. It forgets what the history has meanwhile got in another way.
   public boolean isEmpty() {
+    if (!mayKeepAny) {
+      return true;
+    }
     if (!waiting.isEmpty()) {
       mayRetry |=
           waiting.values().removeIf(it -> known.count(it.first().author()) > it.first().number());
@@ -112,7 +119,8 @@ public final class TransactionAssembler {
     if (mayRetry) {
       putOff.removeIf(it -> known.count(it.author()) >= it.end());
     }
-    return waiting.isEmpty() && putOff.isEmpty();
+    mayKeepAny = !waiting.isEmpty() || !putOff.isEmpty();
+    return !mayKeepAny;
   }
 
   /// About the memory that the edits that are kept back take.

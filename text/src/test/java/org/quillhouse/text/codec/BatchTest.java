@@ -9,10 +9,12 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.text.HostileHistory;
@@ -74,7 +76,7 @@ class BatchTest {
             var fresh = new GrowingBatch(0);
             history.subList(from, to).forEach(fresh::add);
             byte[] bytes = Batch.encode(history.subList(from, to));
-            assertThat(bytes).isEqualTo(fresh.toBytes());
+            assertThat(bytes).isEqualTo(fresh.soFar().toBytes());
 
             if (random.nextBoolean()) {
               bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
@@ -82,6 +84,30 @@ class BatchTest {
             assertThat(unlessMalformed(() -> Batch.decode(bytes, ANY_WEIGHT)))
                 .isEqualTo(unlessMalformed(() -> decodeWithANewReader(bytes)));
           }
+        });
+  }
+
+  /// Damage may go unnoticed in an edit that is skipped, but must not change what is returned.
+  @Test
+  void theNewsInABatchAreJustItsEditsThatEndBeyondWhatIsKnown() {
+    Seeds.forEach(
+        300,
+        random -> {
+          List<Edit> edits = HostileHistory.generate(random, 1 + random.nextInt(200));
+          var counts = new HashMap<Author, Integer>();
+          edits.forEach(it -> counts.put(it.author(), random.nextInt(it.end() + 2)));
+          ToIntFunction<Author> known = author -> counts.getOrDefault(author, 0);
+          byte[] bytes = random.nextBoolean() ? Batch.encode(edits) : Batch.pack(edits);
+          if (random.nextBoolean()) {
+            bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
+          }
+
+          var news =
+              unlessMalformed(() -> Batch.decodeNews(bytes, new AuthorTable(), ANY_WEIGHT, known));
+
+          unlessMalformed(() -> Batch.decode(bytes, ANY_WEIGHT))
+              .map(all -> all.stream().filter(it -> it.end() > known.applyAsInt(it.author())))
+              .ifPresent(expected -> assertThat(news).contains(expected.toList()));
         });
   }
 

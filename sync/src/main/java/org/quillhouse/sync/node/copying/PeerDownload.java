@@ -116,7 +116,12 @@ public final class PeerDownload {
 
   public void onEdits(byte[] batch) {
     if (takesLiveEdits(batch)) {
-      afterStream(story.addSaved(Batch.decode(batch, authors, Protocol.MAX_BATCH_WEIGHT)));
+      // Each home streams every edit, so most are saved here already.
+      List<Edit> news =
+          Batch.decodeNews(batch, authors, Protocol.MAX_BATCH_WEIGHT, story.replica()::countSaved);
+      if (!news.isEmpty()) {
+        afterStream(story.addSaved(news));
+      }
     }
   }
 

@@ -56,12 +56,11 @@ public final class ReceiptSigner {
   }
 
   private long tag(Mac mac, String story, Author author, int count, long sum) {
-
-    signed.writeString(story);
+    signed.clear().writeString(story);
     signed.writeAuthor(author);
     signed.writeVarint(count);
     signed.writeLong(sum);
-    mac.update(signed.take());
+    mac.update(signed.array(), 0, signed.size());
     try {
       mac.doFinal(digest.array(), 0);
     } catch (ShortBufferException e) {

@@ -12,8 +12,13 @@ import org.quillhouse.sync.protocol.Reply;
 /// lengthens the collector's next pause. For the node's thread.
 public final class SharedReplies {
   private final Function<Reply, byte[]> encoder;
-  private Map<Integer, byte[]> replies = new HashMap<>(2);
   private byte @Nullable [] latestBatch;
+
+  // Most batches need only one.
+  private int firstId;
+  private byte[] firstReply = {};
+
+  private Map<Integer, byte[]> others = Map.of();
 
   SharedReplies(Function<Reply, byte[]> encoder) {
     this.encoder = encoder;
@@ -23,11 +28,17 @@ public final class SharedReplies {
     if (batch != latestBatch) {
       forget();
       latestBatch = batch;
+      firstId = subscriptionId;
+      firstReply = encoder.apply(new Reply.Edits(subscriptionId, batch, tags));
     }
-    byte[] reply = replies.get(subscriptionId);
+    if (subscriptionId == firstId) {
+      return firstReply;
+    }
+    byte[] reply = others.get(subscriptionId);
     if (reply == null) {
       reply = encoder.apply(new Reply.Edits(subscriptionId, batch, tags));
-      replies.put(subscriptionId, reply);
+      others = others.isEmpty() ? new HashMap<>(4) : others;
+      others.put(subscriptionId, reply);
     }
     return reply;
   }
@@ -35,10 +46,8 @@ public final class SharedReplies {
   /// The delivery is over.
   public void forget() {
     latestBatch = null;
-    // A map's table never shrinks, and clearing visits all of it.
-    if (replies.size() > 1) {
-      replies = new HashMap<>(2);
+    if (!others.isEmpty()) {
+      others = Map.of();
     }
-    replies.clear();
   }
 }

@@ -192,7 +192,8 @@ public final class Upstreams {
   /// How many homes are in sync for the story, answering and prompt, this node included.
   public int healthyHomes() {
     int homes = sync.isInSync() ? 1 : 0;
-    for (Upstream upstream : upstreams) {
+    for (int i = 0; i < upstreams.size(); i++) {
+      Upstream upstream = upstreams.get(i);
       homes += upstream.isHealthy() && upstream.peer().detector().isPrompt() ? 1 : 0;
     }
     return homes;

@@ -155,8 +155,8 @@ public final class LoadedStory {
 
   /// Takes edits from a home's stream. Returns false if they do not follow from what is here.
   public boolean addSaved(List<Edit> edits) {
-    for (Edit edit : edits) {
-      if (!replica.addSaved(edit)) {
+    for (int i = 0; i < edits.size(); i++) {
+      if (!replica.addSaved(edits.get(i))) {
         return false;
       }
     }

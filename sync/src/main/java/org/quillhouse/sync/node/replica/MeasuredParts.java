@@ -17,12 +17,16 @@ import org.quillhouse.text.history.PartialTransaction;
 /// in. That takes the work out of the one turn in which it is admitted, where each pass over
 /// 500,000 edits would hold up the node for 25 ms or more. For the node's thread.
 public final class MeasuredParts {
+  private static final long[] NO_SUMS = {};
+
   private final List<Edit> edits;
   private final Checksum checksum;
   private final byte @Nullable [] batch;
 
-  /// For each edit, the sum of the checksums up to its end.
+  /// For each edit but the last, the sum of the checksums up to its end.
   private long[] sumsAfter;
+
+  private long sum;
 
   private int measured;
   private int sameAsSaved;
@@ -41,18 +45,21 @@ public final class MeasuredParts {
     this.batch = batch;
     this.edits = edits;
     this.checksum = checksum;
-    sumsAfter = new long[edits.size()];
+    sumsAfter = edits.size() <= 1 ? NO_SUMS : new long[edits.size() - 1];
     catchUp();
   }
 
   /// Measures the edits that have been added since the last call.
   public void catchUp() {
-    if (edits.size() > sumsAfter.length) {
+    if (edits.size() - 1 > sumsAfter.length) {
       sumsAfter = Arrays.copyOf(sumsAfter, edits.size() + edits.size() / 2);
     }
     for (; measured < edits.size(); measured++) {
       Edit edit = edits.get(measured);
-      sumsAfter[measured] = sumBefore(measured) + checksum.of(edit);
+      if (measured > 0) {
+        sumsAfter[measured - 1] = sum;
+      }
+      sum += checksum.of(edit);
       weight += edit.weight();
       mostBytes += History.mostBytesFor(edit);
       bytesToKeep += PartialTransaction.bytesToKeep(edit);
@@ -109,11 +116,11 @@ public final class MeasuredParts {
 
   /// The checksum of them all.
   long sum() {
-    return sumBefore(edits.size());
+    return sum;
   }
 
   long sumOf(int index) {
-    return sumsAfter[index] - sumBefore(index);
+    return sumBefore(index + 1) - sumBefore(index);
   }
 
   /// The steps from `number` on, of which there must be some. It is free if that is all of them.
@@ -124,6 +131,6 @@ public final class MeasuredParts {
   }
 
   private long sumBefore(int index) {
-    return index == 0 ? 0 : sumsAfter[index - 1];
+    return index == 0 ? 0 : index == measured ? sum : sumsAfter[index - 1];
   }
 }

@@ -22,8 +22,8 @@ public final class ReceiptIssuer {
   }
 
   public List<Long> tagsFor(List<Edit> edits) {
-    if (edits.size() == 1) {
-      Edit key = edits.getFirst();
+    if (EditLists.areConsecutive(edits)) {
+      Edit key = edits.getLast();
       long sum = checksums.sumAt(key.author(), key.end());
       return List.of(signer.tag(story, key.author(), key.end(), sum));
     }

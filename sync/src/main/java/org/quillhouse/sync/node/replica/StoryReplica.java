@@ -167,6 +167,12 @@ public final class StoryReplica implements KnownSteps {
     return progress == null ? 0 : progress.applied();
   }
 
+  /// As [History#count] of what is saved, with fewer reads of cold memory.
+  public int countSaved(Author author) {
+    AuthorProgress progress = find(author);
+    return progress == null ? 0 : progress.saved();
+  }
+
   @Override
   public boolean areCharacters(Author author, int from, int to) {
     AuthorProgress progress = find(author);
@@ -251,7 +257,9 @@ public final class StoryReplica implements KnownSteps {
   /// Whether a whole `batch` is its author's very next steps, and all that it refers to is
   /// [#openTo] them.
   public boolean isReadyFor(CheckedBatch batch) {
-    return Transactions.allApply(batch.edits(), openTo(batch.author()));
+    List<Edit> edits = batch.edits();
+    boolean standsAlone = edits.size() == 1 && !Prerequisites.refersToOthers(edits.getFirst());
+    return Transactions.allApply(edits, standsAlone ? this : openTo(batch.author()));
   }
 
   /// The author's checksum, if a whole `batch` followed the steps that are here.
@@ -374,7 +382,6 @@ public final class StoryReplica implements KnownSteps {
   boolean addSavedParts(List<Edit> parts) {
     Author author = parts.getFirst().author();
     int end = parts.getLast().end();
-    // Three homes stream each edit, so most are here already.
     AuthorProgress progress = progressOf(author);
     if (end <= progress.saved()) {
       return true;
@@ -473,7 +480,10 @@ public final class StoryReplica implements KnownSteps {
       Unsaved next = progress.next();
       Edit edit = next.edit();
       Edit part = edit.end() <= count ? edit : edit.slice(edit.number(), count);
-      if (!(saved.apply(part) instanceof ApplyResult.Applied)) {
+      if (!Prerequisites.refersToOthers(part)) {
+        // It was checked against its author's earlier steps when it was applied.
+        saved.append(part);
+      } else if (!(saved.apply(part) instanceof ApplyResult.Applied)) {
         break;
       }
       progress.saveNext(count);
@@ -657,7 +667,7 @@ public final class StoryReplica implements KnownSteps {
   }
 
   public boolean hasSaved(Vote vote) {
-    return saved.count(vote.author()) >= vote.count();
+    return countSaved(vote.author()) >= vote.count();
   }
 
   public boolean hasOnDisk(Map.Entry<Author, Integer> steps) {

@@ -109,8 +109,8 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
 
   /// Every story asks each second, and a stream would make more garbage than a keystroke's vote.
   private boolean anyNode(Predicate<NodeSubscriber> test) {
-    for (NodeSubscriber subscriber : nodes) {
-      if (test.test(subscriber)) {
+    for (int i = 0; i < nodes.size(); i++) {
+      if (test.test(nodes.get(i))) {
         return true;
       }
     }
@@ -314,8 +314,9 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     }
     for (int i = 0; i < toAcknowledge.size(); i++) {
       Author author = toAcknowledge.get(i).author;
-      for (LaptopSubscriber subscriber : laptopsByUser.getOrDefault(author.user(), List.of())) {
-        acknowledge(subscriber, List.of(author));
+      List<LaptopSubscriber> ofUser = laptopsByUser.getOrDefault(author.user(), List.of());
+      for (int at = 0; at < ofUser.size(); at++) {
+        acknowledge(ofUser.get(at), List.of(author));
       }
     }
     toAcknowledge.clear();
