@@ -12,9 +12,12 @@ public final class Residency {
   /// A read waits for 2.5 s, and its caller is told to try again a second later.
   private static final int RETRY_MILLIS = 8_000;
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final Clock clock;
   private final Runnable onUse;
   private long usedUntilMillis;
+  private long leftAtMillis = NEVER;
   private long roomWantedUntilMillis = Long.MIN_VALUE;
   private long retryAwaitedUntilMillis = Long.MIN_VALUE;
   private long activeAtMillis;
@@ -30,7 +33,19 @@ public final class Residency {
     useFor(LINGER_MILLIS);
   }
 
+  /// A laptop has closed the story, which lingers as after a use. That wakes no passive home.
+  public void onLeft() {
+    leftAtMillis = clock.nowMillis();
+    usedUntilMillis = Math.max(usedUntilMillis, leftAtMillis + LINGER_MILLIS);
+  }
+
+  /// Whether a laptop left at least `millis` ago, and nobody has used the story since.
+  public boolean wasLeftFor(int millis) {
+    return clock.nowMillis() - millis >= leftAtMillis;
+  }
+
   public void useFor(long millis) {
+    leftAtMillis = NEVER;
     usedUntilMillis = Math.max(usedUntilMillis, clock.nowMillis() + millis);
     onUse.run();
   }

@@ -420,7 +420,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   /// How far each of `authors` may be acknowledged to this laptop (R8).
   List<Reply.Ack> acksOf(List<Author> authors, History saved) {
     var acks = new ArrayList<Reply.Ack>(authors.size());
-    for (Author author : authors) {
+    for (int i = 0; i < authors.size(); i++) {
+      Author author = authors.get(i);
       // The version of an Open may end inside a transaction that the laptop is downloading.
       int count = saved.wholeStepsWithin(author, verified.count(author));
       if (count > 0) {
@@ -556,7 +557,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     cancelWait.run();
     cancelWait = () -> {};
     story.withPresence(presenceTable -> presenceTable.onLeft(this));
-    story.loaded().residency().use();
+    story.loaded().residency().onLeft();
   }
 
   @Override

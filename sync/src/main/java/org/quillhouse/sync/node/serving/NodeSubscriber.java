@@ -51,6 +51,10 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   /// The first step of each author at which a guest was found to have other content.
   private Map<Author, Integer> forkPoints = Collections.emptyMap();
 
+  // The last vote that a guest was sent.
+  private @Nullable Author lastVoted;
+  private int lastVotedCount;
+
   private @Nullable Shard shard;
   private @Nullable DatedReplica toldDated;
   private Need toldNeed = Need.NONE;
@@ -148,10 +152,22 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
 
   @Override
   public boolean deliver(byte[] batch, List<Long> tags) {
+    return deliver(batch, tags, isAwaited());
+  }
+
+  /// A guest saves its own laptops' keys by their votes, so their echo needs no packet of its own.
+  /// But it gets no vote for a key that was here first, as when it stands in for a slow node.
+  @Override
+  public boolean deliverFromOneAuthor(byte[] batch, List<Long> tags, Edit last) {
+    boolean isEcho = last.end() <= lastVotedCount && last.author().equals(lastVoted);
+    return deliver(batch, tags, isAwaited() && !isEcho);
+  }
+
+  private boolean deliver(byte[] batch, List<Long> tags, boolean isNews) {
     if (session.isBehind()) {
       return false;
     }
-    send(new Reply.Edits(id(), batch, tags), isAwaited());
+    send(new Reply.Edits(id(), batch, tags), isNews);
     return true;
   }
 
@@ -265,6 +281,10 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
       if (end != null) {
         awaited = awaited.isEmpty() ? new ArrayList<>(1) : awaited;
         awaited.add(vote);
+        if (!pledged) {
+          lastVoted = vote.author();
+          lastVotedCount = vote.count();
+        }
         if (end <= vote.count()) {
           ends.remove(vote.author());
         }
