@@ -8,7 +8,7 @@ Each job ran once, on six shared cores of a full machine, so nothing here is a t
 
 ## The page
 
-`page.mjs` has 109 jobs for two editors, with a real pointer, real keys and the real clipboard. In many, one editor is offline for a while.
+`page.mjs` has 114 jobs for two editors, with a real pointer, real keys and the real clipboard. In many, one editor is offline for a while.
 They repeat most of the faults that 0.3.0 had in tables, undo and suggestions, and **none of those came back**. Every press took what it was aimed at, while a paragraph, a row, a wider column or a longer headline moved it.
 No undo took back a colleague's words. Every merge that changed a word had a card.
 
@@ -62,9 +62,17 @@ The name is in text, deleted keys, fields, a link, a comment, a suggestion, reas
 
 A Java laptop that was online, and never opened the story again, kept the name. The manual's table says so, but the list that `purge` prints does not.
 
+## At 66139bfe
+
+Import now read the fraction, the unknown tags and the micro sign rightly. The tester did not see the fix for the main body work, and no other find had its fix yet.
+The jobs `D1`, `D2`, `D3`, `S6` and `S10` ran only on this build, and held. A held item now has Correct, though **Lift the hold** still offers changed words as a plain release, and shows the change.
+
+A second run of `erasing.mjs` was stopped at its first purge, for lack of time on full cores. So three later changes to the script have not run to their checks:
+it asks the routes in parallel, keeps a long poll with the old key open through the drop, and makes the restore that was first done by hand. In the first run that poll may have ended before the drop, so it showed nothing.
+
 ## Not tried
 
 Firefox, a real phone, input methods, a screen reader, TLS, changing certificates, a restore that keeps customers' tokens, and what a browser's storage has after a purge.
-Nor were 0.3.0's faults on the desk and the wire, three of those in suggestions, the rate of import, or the rebuilding of an old index.
+Nor were ten of 0.3.0's thirteen faults on the desk and the wire, a rejection while its writer types, the rate of import, or the rebuilding of an old index.
 
 The tester's first script sent Tab as text and Redo as Undo. The first led to the find `tabAsText`. Both were mended, and those jobs run again.

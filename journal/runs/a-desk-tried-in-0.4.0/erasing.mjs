@@ -1,4 +1,4 @@
-// Follows docs/erasing.md and docs/keys.md on six used nodes, one of them down, while six laptops type.
+// Follows docs/operate/erasing.md and docs/operate/keys.md on six used nodes, one of them down, while six laptops type.
 // CLASSPATH must have RocksDB and Lucene, and JAVA_HOME a JDK 25: node erasing.mjs
 import { execFile } from 'node:child_process';
 import fs from 'node:fs';
@@ -53,7 +53,7 @@ await scene(async () => {
   await A.kill([DOWN]); const seen = await traces(A.nodes[DOWN].data, `${root}/followed`);
   log('the decoder finds, before the purge:', named(seen)); check('the decoder finds the name', named(seen).length >= 12, seen);
 
-  // docs/erasing.md, and once more if its last step finds anything.
+  // docs/operate/erasing.md, and once more if its last step finds anything.
   const purged = [];
   for (let round = 1; round <= 2; round++) {
     await A.run(['backup', `${root}/${round}.backup`]); const ids = await grep(`${round}.backup`); log(`round ${round}: grep prints`, ids);
@@ -89,7 +89,7 @@ await scene(async () => {
   is('and is not pushed the name after the purge', named(slow.got), []);
   log('the open tab went to', tab.page.url().replace(/.*\//, ''), 'and shows', named(await tab.page.content())); await tab.close(); await browser.close();
 
-  // docs/keys.md. The node that is down keeps the stolen key, and a thief has a follower, a tail and a long poll.
+  // docs/operate/keys.md. The node that is down keeps the stolen key, and a thief has a follower, a tail and a long poll.
   const stolen = copyOfDesk('stolen'), downKey = `${A.dir}/nodes/n${DOWN}/cluster.key`, oldKey = fs.readFileSync(downKey), old = { ana, admin, poller };
   const keys = async step => { const r = await A.run(['keys', step], { show: true }); is(`keys ${step}`, r.status, 0); for (const d of [far, pusher]) fs.copyFileSync(`${A.dir}/cluster.key`, `${d}/cluster.key`); fs.writeFileSync(downKey, oldKey); };
   const thieves = [bg(['tail', 'live-t0', '--dir', stolen], 'thief-tail'), bg(['backup', `${root}/thief-copy`, '--follow', '--dir', stolen], 'thief-follow')];
