@@ -33,8 +33,8 @@ public final class OpenBench extends ClusterBenchmark {
   private static final int ALONE = 10;
   private static final int CROWD = 600;
 
-  /// A copy of the big story, and as much again of garbage.
-  private static final int HEAP_MEGABYTES_A_LAPTOP = 32;
+  /// A copy of the big story, and the garbage that opening it leaves.
+  private static final int HEAP_MEGABYTES_A_LAPTOP = 56;
 
   @Option(
       names = "--typists",
@@ -50,6 +50,7 @@ public final class OpenBench extends ClusterBenchmark {
     testbed.beginRun();
     long laptops = options.scaled(CROWD + typists) / testbed.barrier().parts();
     testbed.touchHeap(laptops * options.scaled(HEAP_MEGABYTES_A_LAPTOP));
+    long heapBytes = Runtime.getRuntime().totalMemory();
     String ordinary = testbed.story("ordinary");
     String big = testbed.story("big");
     if (testbed.barrier().isLeader()) {
@@ -59,10 +60,14 @@ public final class OpenBench extends ClusterBenchmark {
     }
     add(measurements, "an ordinary story", open(testbed, ordinary, ALONE, 1), 100);
     add(measurements, "the big story", open(testbed, big, ALONE, 1), 500);
+    // The copies of laptops that have stopped are no crowd's to pay for.
+    System.gc();
     LatencyHistogram crowd = open(testbed, big, options.scaled(CROWD), CROWD);
     measurements.add("600 at once, the median", "ms", crowd.median());
     measurements.atMost("600 at once, the last", "ms", crowd.worst(), 3_000.0);
     openWhileTyping(testbed, measurements);
+    long grownBytes = Runtime.getRuntime().totalMemory() - heapBytes;
+    measurements.add("growth of the laptops' heap meanwhile", "MB", (double) (grownBytes >> 20));
   }
 
   /// The newcomers stay until the typing ends, and must then have the typists' text.
@@ -71,6 +76,7 @@ public final class OpenBench extends ClusterBenchmark {
     var shape = new LoadShape(hot, LoadShape.Ordinary.NOBODY);
     try (var run = new LoadRun(testbed, shape.scaled(options.scale()))) {
       run.arrive();
+      System.gc();
       run.begin(options.seconds());
       run.sleepUntil(options.seconds() / 10.0);
       double began = run.second();
