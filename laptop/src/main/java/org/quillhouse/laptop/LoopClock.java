@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -34,6 +35,11 @@ record LoopClock(EventLoop loop) implements Clock {
     var result = CompletableFuture.supplyAsync(work, BACKGROUND);
     // `join` throws on the loop whatever the work threw.
     var _ = result.whenComplete((_, _) -> loop.execute(() -> then.accept(result.join())));
+  }
+
+  @Override
+  public <T> Supplier<T> ahead(Supplier<T> part) {
+    return ForkJoinTask.adapt(part::get).fork()::join;
   }
 
   @Override

@@ -37,4 +37,10 @@ public interface Clock {
   default <T> void inBackground(Supplier<T> work, Consumer<T> then) {
     schedule(0, () -> then.accept(work.get()));
   }
+
+  /// For work that is in the background already: lets a spare processor do a part of it ahead of
+  /// time. The result must be asked for once, which does that part if no other thread has begun it.
+  default <T> Supplier<T> ahead(Supplier<T> part) {
+    return part;
+  }
 }

@@ -1,5 +1,6 @@
 package org.quillhouse.text;
 
+import org.quillhouse.text.history.AuthorLog;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.order.ChangeListener;
 import org.quillhouse.text.order.TextDifference;
@@ -8,14 +9,21 @@ import org.quillhouse.text.order.TextDifference;
 public final class CopyDifference {
   private final TextDifference difference;
 
-  /// @param copy before it gets any edit
-  public CopyDifference(History copy) {
-    difference = new TextDifference(copy.logs);
+  /// O(authors), on the original's thread.
+  ///
+  /// @param copy made of `original` just now
+  public CopyDifference(History original, History copy) {
+    difference = new TextDifference(original.logs.frozenAt(AuthorLog::count), copy.logs);
   }
 
   /// Does most of the work of [#tell], in O(story), on the thread that has merged.
   public void prepare(Replica copy) {
     difference.prepare(copy.pieces());
+  }
+
+  /// Must come before more is merged into the copy.
+  public void forgetPrepared() {
+    difference.forgetPrepared();
   }
 
   /// Tells the changes from left to right. By now `copy` must have all of `original`'s edits.

@@ -24,6 +24,7 @@ class ThawedCopyTest {
       type(ben, "ben", random);
 
       History copy = ana.history().frozen();
+      var difference = new CopyDifference(ana.history(), copy);
       type(ana, "ana", random);
       // Some of what is being merged reaches the original in another way.
       ben.history().lacking(ana.history().version(), random.nextInt(200)).forEach(ana::apply);
@@ -31,7 +32,7 @@ class ThawedCopyTest {
       String anasText = ana.text();
       copy.thaw();
       var merged = new Replica(copy);
-      var difference = new CopyDifference(copy);
+
       giveAll(ben, merged);
       if (seed % 5 > 0) {
         difference.prepare(merged);

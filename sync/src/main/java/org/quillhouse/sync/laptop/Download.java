@@ -1,7 +1,12 @@
 package org.quillhouse.sync.laptop;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.CoalescingTimer;
@@ -12,24 +17,25 @@ import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.codec.AuthorTable;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
 /// The saved edits that come on one [Subscription], on their way into the replica.
 ///
-/// Typing is applied at once. Chunks and the pages of a backlog wait here, as bytes, until they
-/// stop coming or somebody needs them, and typing that does not build on them passes them. Many are
-/// then merged on another thread, as a [BulkMerge]. A few are applied in slices, between which the
-/// thread serves the user. Nothing is in the history before it is in the text, so no stamp names
-/// words that its author was not shown.
+/// Typing is applied at once. Chunks and the pages of a backlog wait here until they stop coming or
+/// somebody needs them, and each author's typing passes them unless it builds on them. Many are
+/// read on another thread as they come, into a [BulkMerge], which is put in order at their end. A
+/// few are applied in slices, between which the thread serves the user. Nothing is in the history
+/// before it is in the text, so no stamp names words that its author was not shown.
 ///
 /// A key that is typed after a merge has been shown needs that merge on every other laptop. So a
 /// finished merge is kept back while slower laptops finish theirs, unless such a key comes first.
 ///
 /// What waits is dropped with the subscription, and the next one asks for it again.
 final class Download {
-  /// Pages that have paused for this long, and for a quarter of the time for which they came, have
-  /// stopped coming. Each merge costs as much as the story is long, so a false end is dear.
+  /// Pages that have paused for this long, and for a tenth of the time for which they came, have
+  /// stopped coming. A false end costs one ordering of the text, which is then not shown.
   private static final int QUIET_MILLIS = 100;
 
   private static final int LONGEST_WAIT_MILLIS = 4_000;
@@ -42,10 +48,13 @@ final class Download {
   private static final int SLOWEST_COLLEAGUE = 20;
 
   private static final int LONGEST_KEPT_MILLIS = 1_000;
-  private static final int OLDEST_KEPT_PAGE_MILLIS = 2_500;
+  private static final int OLDEST_KEPT_PAGE_MILLIS = 4_500;
 
   private static final int MAX_WAITING_BYTES = 32 << 20;
   private static final int SLICE_EDITS = 1024;
+
+  /// So much is worth handing to the other thread before the pages have stopped.
+  private static final int STEP_BYTES = 64 << 10;
 
   /// Placing one edit costs about as much as putting so many spans in order afresh.
   private static final int SPANS_PER_EDIT = 16;
@@ -55,6 +64,18 @@ final class Download {
   private static final int OFFER_WEIGHT_PER_EDIT = 128;
 
   private record Waiting(Delivery delivery, int edits, long sinceMillis) {}
+
+  /// ```text
+  /// NONE ─> WORKING <─> IDLE
+  ///            │         ^ more pages have come
+  ///            └─> READY ┴─> NONE, once it is shown
+  /// ```
+  private enum MergeState {
+    NONE,
+    WORKING,
+    IDLE,
+    READY
+  }
 
   private final Clock clock;
   private final NodeConnection connection;
@@ -74,12 +95,16 @@ final class Download {
   private int beforeLive;
   private @Nullable Runnable whenCaughtUp;
   private boolean isCaughtUp;
+  private boolean isAbandoned;
 
-  /// The first that wait, while another thread is merging them.
-  private @Nullable List<Delivery> merging;
+  private MergeState state = MergeState.NONE;
 
-  /// The first that wait, once they have been merged and until that is shown.
-  private @Nullable BulkMerge merged;
+  /// It has been given the first that wait.
+  private @Nullable BulkMerge merge;
+
+  // Of the rest.
+  private long unmergedBytes;
+  private boolean hasUnmergedPage;
 
   private long showAtMillis;
   private long bytes;
@@ -133,23 +158,46 @@ final class Download {
       add(new Delivery(batch, tags));
     } else {
       List<Edit> edits = localStory.stored().decodeOutOfTurn(batch, table);
-      var typing = new Delivery(isPage ? batch : Batch.encode(edits), tags);
-      if (isCaughtUp && beforeTyping == 0 && localStory.stored().mayApplyOutOfTurn(edits)) {
-        localStory.onDelivery(typing);
-        localStory.stored().recordCaughtUp(0);
-      } else {
-        beforeTyping = waiting.size() + 1;
-        add(typing);
-      }
+      onTyping(new Delivery(isPage ? batch : Batch.encode(edits), tags), edits);
     }
+  }
+
+  private void onTyping(Delivery typing, List<Edit> edits) {
+    Set<Author> ready = isCaughtUp ? authorsWhoMayPass(edits) : Set.of();
+    List<Edit> rest = edits.stream().filter(it -> !ready.contains(it.author())).toList();
+    if (ready.isEmpty()) {
+      if (!isCaughtUp || !isRestOfBacklog(edits)) {
+        beforeTyping = waiting.size() + 1;
+      }
+      add(typing);
+      return;
+    }
+    localStory.onDelivery(typing.partOf(edits, ready::contains));
+    localStory.stored().recordCaughtUp(0);
+    if (!rest.isEmpty() && !isAbandoned) {
+      onTyping(typing.partOf(edits, author -> !ready.contains(author)), rest);
+    }
+  }
+
+  private Set<Author> authorsWhoMayPass(List<Edit> edits) {
+    Map<Author, List<Edit>> byAuthor = edits.stream().collect(groupingBy(Edit::author));
+    if (!localStory.stored().mayApplyOutOfTurn(edits)) {
+      byAuthor.values().removeIf(own -> !localStory.stored().mayApplyOutOfTurn(own));
+    }
+    return byAuthor.keySet();
+  }
+
+  /// Edits that follow their own author's waiting steps are no sign that anybody was shown a page.
+  private boolean isRestOfBacklog(List<Edit> edits) {
+    return edits.stream().allMatch(it -> it.number() > localStory.stored().stepsOf(it.author()));
   }
 
   /// Applies all that has come, now.
   void finish() {
-    merging = null;
-    if (merged != null) {
-      show(merged);
+    if (state == MergeState.READY) {
+      show();
     }
+    dropMerge();
     while (hasWaiting()) {
       applySlice();
     }
@@ -160,8 +208,10 @@ final class Download {
       localStory.setCatchUpBroke(!isCaughtUp);
     }
     waiting.clear();
-    merging = null;
-    merged = null;
+    waitingEdits = 0;
+    waitingBytes = 0;
+    dropMerge();
+    isAbandoned = true;
     whenCaughtUp = null;
   }
 
@@ -170,44 +220,70 @@ final class Download {
     waiting.add(last);
     if (last.edits() >= backlogEdits) {
       pageAtMillis = last.sinceMillis();
+      hasUnmergedPage = true;
     }
     waitingEdits += last.edits();
     waitingBytes += delivery.batch().length;
+    unmergedBytes += delivery.batch().length;
     if (waitingBytes > MAX_WAITING_BYTES) {
       finish();
-    } else if (merging == null) {
-      timer.runWithin(Math.max(1, millisUntilDue()));
+    } else {
+      reviewWhenDue();
     }
   }
 
   private void review() {
-    if (merging == null && hasWaiting() && millisUntilDue() <= 0) {
-      if (merged != null) {
-        show(merged);
-      } else if (isWorthMerging()) {
-        startMerge();
+    if (state == MergeState.READY && haveOnlyPaused()) {
+      state = MergeState.IDLE;
+    }
+    if (state != MergeState.WORKING && hasWaiting() && millisUntilDue() <= 0) {
+      if (state == MergeState.READY) {
+        show();
+      } else if (state == MergeState.IDLE || isWorthMerging()) {
+        startStep(goal());
       } else {
         applySlice();
       }
+    } else if (isWorthAStep()) {
+      startStep(BulkMerge.Goal.MORE);
     }
     tellIfCaughtUp();
-    if (merging == null && hasWaiting()) {
-      timer.runWithin(Math.max(1, millisUntilDue()));
+    reviewWhenDue();
+  }
+
+  private void reviewWhenDue() {
+    if (state != MergeState.WORKING && hasWaiting()) {
+      boolean hasWork = isWorthAStep() || (state == MergeState.READY && haveOnlyPaused());
+      timer.runWithin(hasWork ? 1 : Math.max(1, millisUntilDue()));
     }
   }
 
+  /// If half of a crowd's pages were shown, the next key here would have every laptop merge them.
+  private boolean haveOnlyPaused() {
+    return hasUnmergedPage
+        && isCaughtUp
+        && beforeTyping == 0
+        && clock.nowMillis() < waiting.getFirst().sinceMillis() + LONGEST_WAIT_MILLIS;
+  }
+
+  private boolean isWorthAStep() {
+    return unmergedBytes >= STEP_BYTES
+        && (state == MergeState.IDLE || (state == MergeState.NONE && isWorthMerging()));
+  }
+
   private long millisUntilDue() {
+    boolean isReady = state == MergeState.READY;
     // A user who has a text and is catching up would soon have to merge again.
-    boolean mayWait = !isCaughtUp && isRead() && merged == null && isWorthMerging();
+    boolean mayWait = !isCaughtUp && isRead() && !isReady && isWorthMerging();
     if ((beforeTyping > 0 || beforeLive > 0) && !mayWait) {
       return 0;
-    } else if (merged != null) {
+    } else if (isReady) {
       return showAtMillis - clock.nowMillis();
     }
     long first = waiting.getFirst().sinceMillis();
     boolean isFragile = !isCaughtUp && localStory.hasCatchUpBroken();
     int longestMillis = isRead() && !isFragile ? LONGEST_WAIT_MILLIS : FIRST_DOWNLOAD_MILLIS;
-    long quietMillis = QUIET_MILLIS + (pageAtMillis - first) / 4;
+    long quietMillis = QUIET_MILLIS + (pageAtMillis - first) / 10;
     return Math.min(pageAtMillis + quietMillis, first + longestMillis) - clock.nowMillis();
   }
 
@@ -220,23 +296,29 @@ final class Download {
   private void applySlice() {
     for (int edits = 0; edits < SLICE_EDITS && hasWaiting(); ) {
       Waiting first = removeFirst();
+      unmergedBytes = waitingBytes;
       edits += first.edits();
       localStory.onDelivery(first.delivery());
       onApplied();
     }
   }
 
-  private void startMerge() {
-    List<Delivery> deliveries = waiting.stream().map(Waiting::delivery).toList();
-    merging = deliveries;
+  private void startStep(BulkMerge.Goal goal) {
+    BulkMerge begun =
+        merge != null ? merge : localStory.stored().beginMerge(connection.cluster().issuer());
+    List<Delivery> more =
+        waiting.stream().skip(begun.deliveries().size()).map(Waiting::delivery).toList();
+    merge = begun;
+    state = MergeState.WORKING;
+    unmergedBytes = 0;
+    hasUnmergedPage = false;
     long beganMillis = clock.nowMillis();
     clock.inBackground(
-        localStory.stored().prepareMerge(deliveries, connection.cluster().issuer(), goal()),
-        merge -> {
-          if (merging == deliveries) {
+        localStory.stored().nextStep(begun, more, goal),
+        hasApplied -> {
+          if (merge == begun) {
             // One that is malformed is found again, once those before it have been applied.
-            connection.guard(
-                () -> merge.ifPresentOrElse(it -> onMerged(it, beganMillis), this::finish));
+            connection.guard(hasApplied ? () -> onStepped(goal, beganMillis) : this::finish);
           }
         });
   }
@@ -252,10 +334,9 @@ final class Download {
     return localStory.isWatched() || localStory.stored().isWhole();
   }
 
-  private void onMerged(BulkMerge merge, long beganMillis) {
+  private void onStepped(BulkMerge.Goal goal, long beganMillis) {
     long now = clock.nowMillis();
-    merging = null;
-    merged = merge;
+    state = goal == BulkMerge.Goal.MORE ? MergeState.IDLE : MergeState.READY;
     long keptMillis = isCaughtUp ? SLOWEST_COLLEAGUE * (now - beganMillis) : 0;
     showAtMillis =
         Math.min(
@@ -264,11 +345,18 @@ final class Download {
     review();
   }
 
-  private void show(BulkMerge merge) {
-    merged = null;
-    merge.deliveries().forEach(_ -> removeFirst());
-    localStory.onMerged(merge);
+  private void show() {
+    BulkMerge ready = requireNonNull(merge);
+    ready.deliveries().forEach(_ -> removeFirst());
+    dropMerge();
+    localStory.onMerged(ready);
     onApplied();
+  }
+
+  private void dropMerge() {
+    merge = null;
+    state = MergeState.NONE;
+    unmergedBytes = waitingBytes;
   }
 
   private Waiting removeFirst() {

@@ -2,11 +2,11 @@ package org.quillhouse.sync.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.history.Version;
 
 /// A cluster's word that it saved the first `count` steps of `author`, with the content that it
 /// delivered (R8). Only nodes can make or check the `tag`.
@@ -14,7 +14,7 @@ public record Receipt(long issuer, Author author, int count, long tag) {
   /// The receipts that came with a batch. Its `tags` are in the order of its authors.
   ///
   /// @param ends how far the batch takes each author
-  public static List<Receipt> allOf(long issuer, SortedMap<Author, Integer> ends, List<Long> tags) {
+  public static List<Receipt> allOf(long issuer, Version ends, List<Long> tags) {
     if (tags.isEmpty()) {
       return List.of();
     }

@@ -152,6 +152,7 @@ public final class ReplyCodec {
         begin(out, CHUNK, subscriptionId);
         out.writeVarint(remainingWeight);
         out.writeBoolean(page);
+        out.makeRoom(batch.length + Long.BYTES * (tags.size() + 1));
         out.writeBytes(batch);
         tags.forEach(out::writeLong);
       }

@@ -269,8 +269,8 @@ public final class Batch {
     if (total > (long) BEST_DEFLATE_RATIO * deflated.remaining()) {
       throw new MalformedException("the columns are shorter than stated");
     }
-    // One spare byte reveals a stream that is too long, and lets a correct one reach its end.
-    var inflated = new byte[(int) total + 1];
+    // Spare bytes reveal a stream that is too long, and let a correct one reach its end.
+    var inflated = new byte[(int) total + Long.BYTES];
     try (var inflater = new Inflater(true)) {
       inflater.setInput(deflated);
       if (inflater.inflate(inflated) != total

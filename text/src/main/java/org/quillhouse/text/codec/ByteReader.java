@@ -1,5 +1,6 @@
 package org.quillhouse.text.codec;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandles;
@@ -22,6 +23,9 @@ public final class ByteReader {
 
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private static final VarHandle LOW_FIRST_INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] bytes;
   private int end;
@@ -70,6 +74,20 @@ public final class ByteReader {
 
   /// A varint that fits an `int`.
   public int readInt() {
+    if (at < end && at <= bytes.length - Integer.BYTES) {
+      // With no branch on its length, which the processor could not predict.
+      int word = (int) LOW_FIRST_INTS.get(bytes, at);
+      int lastBytes = ~word & (int) HIGH_BITS;
+      int length = (Integer.numberOfTrailingZeros(lastBytes) >>> 3) + 1;
+      if (lastBytes != 0 && length <= end - at) {
+        at += length;
+        int own = word & (lastBytes ^ (lastBytes - 1));
+        return (own & 0x7F)
+            | ((own >>> 1) & 0x3F80)
+            | ((own >>> 2) & 0x1FC000)
+            | ((own >>> 3) & 0xFE00000);
+      }
+    }
     long value = readVarint();
     if (value > Integer.MAX_VALUE) {
       throw new MalformedException("a number is too large");
@@ -163,10 +181,18 @@ public final class ByteReader {
     System.arraycopy(bytes, skip(length), target, offset, length);
   }
 
+  byte[] array() {
+    return bytes;
+  }
+
   /// Takes the next `length` bytes as a reader of their own.
   ByteReader readSection(int length) {
     int from = skip(length);
     return new ByteReader(bytes, from, at);
+  }
+
+  static String asciiAt(byte[] ascii, int from, int length) {
+    return length == 1 ? ASCII_KEYS[ascii[from]] : new String(ascii, from, length, ISO_8859_1);
   }
 
   private String utf8At(int from, int length) {

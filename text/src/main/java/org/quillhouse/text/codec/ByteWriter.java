@@ -3,6 +3,9 @@ package org.quillhouse.text.codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.quillhouse.text.edit.Preconditions.checkArgument;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.quillhouse.text.edit.Author;
 
@@ -12,6 +15,9 @@ public final class ByteWriter {
   private static final int KEPT_BYTES = 1_024;
 
   private static final int SHORT_CHARS = 32;
+
+  private static final VarHandle LOW_FIRST_LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] bytes;
   private int size;
@@ -39,6 +45,26 @@ public final class ByteWriter {
       bytes[size++] = (byte) (rest | 0x80);
     }
     bytes[size++] = (byte) rest;
+  }
+
+  /// The first `count` of `values`, none of which is negative, each as [#writeVarint] would.
+  public void writeVarints(int[] values, int count) {
+    makeRoom(5 * count + Long.BYTES);
+    int at = size;
+    for (int i = 0; i < count; i++) {
+      long value = values[i];
+      // With no branch on its length, which the processor could not predict.
+      int more = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7;
+      long spread =
+          (value & 0x7F)
+              | ((value << 1) & 0x7F00)
+              | ((value << 2) & 0x7F0000)
+              | ((value << 3) & 0x7F000000)
+              | ((value << 4) & 0x7F00000000L);
+      LOW_FIRST_LONGS.set(bytes, at, spread | (0x80808080L & ~(-1L << (Byte.SIZE * more))));
+      at += more + 1;
+    }
+    size = at;
   }
 
   /// A varint in which 0, -1, 1, -2 are 0, 1, 2, 3.
@@ -142,6 +168,17 @@ public final class ByteWriter {
     bytes = Arrays.copyOf(bytes, capacity);
   }
 
+  /// The varint that was written at `offset`, which must fit an `int`.
+  public int intAt(int offset) {
+    int value = 0;
+    for (int at = offset, shift = 0; ; at++, shift += 7) {
+      value |= (bytes[at] & 0x7F) << shift;
+      if (bytes[at] >= 0) {
+        return value;
+      }
+    }
+  }
+
   /// Reads what has been written so far, without copying it.
   public ByteReader readerAt(int offset) {
     return new ByteReader(bytes, offset, size);
@@ -155,7 +192,8 @@ public final class ByteWriter {
     return frozen;
   }
 
-  private void makeRoom(int more) {
+  /// Saves copying a large value when something follows it.
+  public void makeRoom(int more) {
     if (more > bytes.length - size) {
       bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), size + size / 2 + 32));
     }

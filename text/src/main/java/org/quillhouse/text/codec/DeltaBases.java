@@ -13,6 +13,7 @@ final class DeltaBases {
   /// A table of up to this size serves the next batch too. It is enough for 128 authors.
   private static final int KEPT_NUMBERS = 512;
 
+  private final int[] dense;
   private int firstAuthor = -1;
   private int firstStep;
 
@@ -21,16 +22,26 @@ final class DeltaBases {
 
   private int size;
 
+  /// @param denseAuthors so many of the first get a plain array, which a page can afford
+  DeltaBases(int denseAuthors) {
+    dense = denseAuthors == 0 ? NO_PAIRS : new int[denseAuthors];
+  }
+
   /// Zero for an author with no edit in the batch so far.
   int get(int author) {
-    if (author == firstAuthor) {
+    if (author < dense.length) {
+      return dense[author];
+    } else if (author == firstAuthor) {
       return firstStep;
     }
     return size == 0 ? 0 : pairs[find(author) + 1];
   }
 
   void set(int author, int step) {
-    if (firstAuthor < 0 || author == firstAuthor) {
+    if (author < dense.length) {
+      dense[author] = step;
+      return;
+    } else if (firstAuthor < 0 || author == firstAuthor) {
       firstAuthor = author;
       firstStep = step;
       return;
@@ -49,6 +60,7 @@ final class DeltaBases {
   }
 
   void clear() {
+    Arrays.fill(dense, 0);
     firstAuthor = -1;
     firstStep = 0;
     if (pairs.length > KEPT_NUMBERS) {

@@ -19,10 +19,11 @@ import org.quillhouse.text.edit.Side;
 /// refuse comes out as `IllegalArgumentException`, which [Batch] translates.
 public final class EditReader {
   private static final int[] NOTHING_SEEN = {};
+  private static final int LEAST_AUTHOR_BYTES = 10;
 
   private final Columns<ByteReader> in;
   private AuthorTable table;
-  private final DeltaBases next = new DeltaBases();
+  private final DeltaBases next;
   private int lastStamper = -1;
   private int head;
 
@@ -55,6 +56,8 @@ public final class EditReader {
   EditReader(Columns<ByteReader> in, AuthorTable table) {
     this.in = in;
     this.table = table;
+    boolean isPacked = in.newAuthors() != in.heads();
+    next = new DeltaBases(isPacked ? in.newAuthors().remaining() / LEAST_AUTHOR_BYTES : 0);
   }
 
   /// Forgets the last batch.
@@ -115,7 +118,7 @@ public final class EditReader {
     return saw[2 * index + 1];
   }
 
-  /// Moves to the next edit. The caller then takes either its `edit`, or its `plainText`.
+  /// Moves to the next edit. The caller then takes its `edit`, or calls `passPlain`.
   void advance() {
     head = in.heads().readByte();
     if ((head & EditHeader.SAME_AUTHOR) == 0) {
@@ -180,10 +183,19 @@ public final class EditReader {
     return in.text().isAsciiFor(size);
   }
 
-  /// Passes a delete or an ASCII insert. The caller must take the insert's `size` bytes from here.
-  public ByteReader plainText() {
+  /// Passes a delete or an ASCII insert, and returns where in [#textBytes] its text is.
+  int passPlain(int textBytes) {
     next.set(author, number + size);
-    return in.text();
+    return in.text().skip(textBytes);
+  }
+
+  byte[] textBytes() {
+    return in.text().array();
+  }
+
+  /// Each takes a byte for its head.
+  int mostEditsLeft() {
+    return in.heads().remaining();
   }
 
   /// Passes a delete or an ASCII insert that ends within its author's first `count` steps, and says
@@ -196,7 +208,7 @@ public final class EditReader {
         || !(deletes || hasAsciiText())) {
       return false;
     }
-    plainText().skip(deletes ? 0 : size);
+    passPlain(deletes ? 0 : size);
     return true;
   }
 

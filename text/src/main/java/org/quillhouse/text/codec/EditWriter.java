@@ -16,7 +16,7 @@ import org.quillhouse.text.edit.Side;
 final class EditWriter {
   private final Columns<ByteWriter> out;
   private AuthorTable table;
-  private final DeltaBases next = new DeltaBases();
+  private final DeltaBases next = new DeltaBases(0);
   private int author = -1;
   private int lastStamper = -1;
   private long lastSeconds;

@@ -17,6 +17,9 @@ public record Author(String user, long nonce) implements Comparable<Author> {
 
   @Override
   public int compareTo(Author other) {
+    if (this == other) {
+      return 0;
+    }
     int byUser = user == other.user ? 0 : Unicode.compare(user, other.user);
     return byUser != 0 ? byUser : Long.compareUnsigned(nonce, other.nonce);
   }

@@ -1,7 +1,6 @@
 package org.quillhouse.text.history;
 
 import java.util.Arrays;
-import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.edit.Author;
 
 /// One author's steps, packed as *spans*: steps that could have been a single edit.
@@ -26,7 +25,9 @@ public final class AuthorLog {
   private static final int LAST_INSERT = Kind.INSERT_LEFT.ordinal();
   private static final int KIND_BITS = 3;
   private static final int OBJECTS_BYTES = 400;
-  private static final int WORTH_RESERVING = 8;
+  private static final int CHUNK_BITS = 7;
+  private static final int CHUNK_SPANS = 1 << CHUNK_BITS;
+  private static final int[][] NO_CHUNKS = {};
 
   private static final int START = 0;
   private static final int TARGET_AUTHOR_AND_KIND = 1;
@@ -41,7 +42,13 @@ public final class AuthorLog {
   public final Characters characters;
 
   private int count;
-  private int[] spans = new int[STRIDE];
+
+  /// The spans lie in chunks, so that a log that grows copies none of them. A full one never
+  /// changes.
+  private int[][] fullChunks = NO_CHUNKS;
+
+  private int fullCount;
+  private int[] lastChunk = new int[STRIDE];
   private int spanCount;
 
   /// What this author's stamps and non-text edits take in memory. They are kept elsewhere.
@@ -62,13 +69,16 @@ public final class AuthorLog {
     slots = new CharacterSlots(log.slots);
     characters = new Characters(log.characters);
     this.count = count;
-    spans = log.spans;
+    fullChunks = log.fullChunks;
+    fullCount = log.fullCount;
+    lastChunk = log.lastChunk;
     spanCount = count == 0 ? 0 : log.spanOf(count - 1) + 1;
   }
 
   /// See [History#thaw].
   void thaw() {
-    spans = spans.clone();
+    fullChunks = fullChunks.clone();
+    lastChunk = lastChunk.clone();
     slots.thaw();
     characters.thaw();
     int last = spanCount - 1;
@@ -90,13 +100,16 @@ public final class AuthorLog {
     return OBJECTS_BYTES
         + author.user().length()
         + characters.sizeBytes()
-        + (long) Integer.BYTES * spans.length
+        + (long) Integer.BYTES * (fullCount * CHUNK_SPANS * STRIDE + lastChunk.length)
         + slots.sizeBytes()
         + bytesElsewhere;
   }
 
   void findOutgrown(AuthorLog original, OutgrownArrays outgrown) {
-    outgrown.add(spans, original.spans, (long) Integer.BYTES * spans.length);
+    outgrown.add(
+        lastChunk,
+        original.chunkOf(fullCount << CHUNK_BITS),
+        (long) Integer.BYTES * lastChunk.length);
     slots.findOutgrown(original.slots, outgrown);
     characters.findOutgrown(original.characters, outgrown);
   }
@@ -111,10 +124,16 @@ public final class AuthorLog {
 
   /// Starts an empty span, which the caller extends at once.
   void open(Kind kind, int targetAuthor, int targetStep, int arrival, int burst) {
-    int at = spanCount * STRIDE;
-    if (at == spans.length) {
-      spans = Arrays.copyOf(spans, (spanCount + spanCount / 4 + 2) * STRIDE);
+    if (spanCount == (fullCount + 1) * CHUNK_SPANS) {
+      closeChunk();
     }
+    int at = offsetOf(spanCount);
+    if (at == lastChunk.length) {
+      lastChunk =
+          Arrays.copyOf(
+              lastChunk, Math.min(CHUNK_SPANS * STRIDE, at + (spanCount / 4 + 2) * STRIDE));
+    }
+    int[] spans = lastChunk;
     spans[at + START] = count;
     spans[at + TARGET_AUTHOR_AND_KIND] = (targetAuthor << KIND_BITS) | kind.ordinal();
     spans[at + TARGET_STEP] = targetStep;
@@ -128,24 +147,30 @@ public final class AuthorLog {
     count += length;
   }
 
-  void extendWithAscii(ByteReader text, int length) {
-    characters.put(slots.add(count, length), text, length);
+  void extendWithAscii(byte[] text, int from, int length) {
+    characters.put(slots.add(count, length), text, from, length);
     count += length;
   }
 
-  /// Makes room for `factor` times the spans that came after the first `older`.
-  void reserve(int older, double factor) {
-    int wanted = older + (int) (factor * (spanCount - older));
-    if (spanCount - older >= WORTH_RESERVING && wanted * STRIDE > spans.length) {
-      spans = Arrays.copyOf(spans, wanted * STRIDE);
+  private void closeChunk() {
+    if (fullCount == fullChunks.length) {
+      fullChunks = Arrays.copyOf(fullChunks, 2 * fullCount + 2);
     }
+    fullChunks[fullCount++] = lastChunk;
+    // A log never has more than a quarter of its room unused.
+    lastChunk = new int[Math.min(CHUNK_SPANS, spanCount / 4) * STRIDE];
   }
 
-  /// Gives back room that was reserved and not used, if it is more than growing would have left.
-  void trim() {
-    if (spans.length > (spanCount + spanCount / 4 + 2) * STRIDE) {
-      spans = Arrays.copyOf(spans, (spanCount + spanCount / 16) * STRIDE);
-    }
+  private int[] chunkOf(int span) {
+    return span >>> CHUNK_BITS < fullCount ? fullChunks[span >>> CHUNK_BITS] : lastChunk;
+  }
+
+  private static int offsetOf(int span) {
+    return (span & (CHUNK_SPANS - 1)) * STRIDE;
+  }
+
+  private int get(int span, int field) {
+    return chunkOf(span)[offsetOf(span) + field];
   }
 
   void extendWithHoles(int length) {
@@ -159,7 +184,7 @@ public final class AuthorLog {
 
   private void setLastKind(Kind kind) {
     int span = spanCount - 1;
-    spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] =
+    lastChunk[offsetOf(span) + TARGET_AUTHOR_AND_KIND] =
         (targetAuthor(span) << KIND_BITS) | kind.ordinal();
   }
 
@@ -207,7 +232,7 @@ public final class AuthorLog {
   }
 
   public int start(int span) {
-    return spans[span * STRIDE + START];
+    return get(span, START);
   }
 
   public int end(int span) {
@@ -219,7 +244,7 @@ public final class AuthorLog {
   }
 
   private int kindOrdinal(int span) {
-    return spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] & ((1 << KIND_BITS) - 1);
+    return get(span, TARGET_AUTHOR_AND_KIND) & ((1 << KIND_BITS) - 1);
   }
 
   public boolean isInsert(int span) {
@@ -231,12 +256,12 @@ public final class AuthorLog {
   }
 
   public int targetAuthor(int span) {
-    return spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] >> KIND_BITS;
+    return get(span, TARGET_AUTHOR_AND_KIND) >> KIND_BITS;
   }
 
   /// What the span's first step refers to. At a root, it is the number of the `Section`.
   public int targetStep(int span) {
-    return spans[span * STRIDE + TARGET_STEP];
+    return get(span, TARGET_STEP);
   }
 
   /// The lowest step that a delete span's steps from `from` up to `to` delete.
@@ -248,12 +273,12 @@ public final class AuthorLog {
 
   /// The span's place among all of the story's spans. Whatever it refers to came earlier.
   public int arrival(int span) {
-    return spans[span * STRIDE + ARRIVAL];
+    return get(span, ARRIVAL);
   }
 
   /// The burst that the span is part of, as [CausalIndex] names it.
   public int burst(int span) {
-    return spans[span * STRIDE + BURST];
+    return get(span, BURST);
   }
 
   /// The span that opens `burst`, which must be this author's. Bursts rise from span to span.

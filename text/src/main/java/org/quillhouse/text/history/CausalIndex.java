@@ -36,7 +36,7 @@ public final class CausalIndex {
   /// A stamp looks for steps that none has named among this many of the newest authors.
   private static final int AUTHORS_SEARCHED = 1024;
 
-  private static final int MOST_STAMP_BYTES = 20 + 10 * CausalStamp.MAX_SAW;
+  private static final int MOST_STAMP_BYTES = 28 + 10 * CausalStamp.MAX_SAW;
   private static final int LONG_STAMPS_BYTES = 64 << 10;
 
   // What is kept for each author: the latest burst, its neighbours in the frontier's list, and how
@@ -52,6 +52,7 @@ public final class CausalIndex {
 
   private final AuthorLogs logs;
   private final ByteWriter stamps;
+  private boolean isGrowingQuickly;
   private long firstSeconds;
   private int[] latest = {};
   private long[] latestSeconds = {};
@@ -102,9 +103,7 @@ public final class CausalIndex {
     stamps.writeVarint(transactionSteps);
     stamps.writeSigned(epochSeconds - firstSeconds);
     stamps.writeByte(sawCount);
-    for (int i = 0; i < 2 * sawCount; i++) {
-      stamps.writeVarint(saw[i]);
-    }
+    stamps.writeVarints(saw, 2 * sawCount);
     // `trim` leaves up to half as much again unused.
     log.countBytesElsewhere(3 * (stamps.size() - burst) / 2);
     latest[log.index * STRIDE + START] = log.count();
@@ -120,20 +119,15 @@ public final class CausalIndex {
     return firstSeconds;
   }
 
-  int sizeBytes() {
-    return stamps.size();
-  }
-
-  /// Makes room for `factor` times the stamps that came after the first `olderBytes`.
-  void reserve(int olderBytes, double factor) {
-    int wanted = olderBytes + (int) (factor * (stamps.size() - olderBytes));
-    if (wanted > stamps.capacity()) {
-      stamps.resize(wanted);
-    }
+  /// While many pages are applied the stamps' array doubles, since an eighth at a time would leave
+  /// nine times its size as garbage. [#trim] ends that.
+  public void growQuickly() {
+    isGrowingQuickly = true;
   }
 
   /// Gives back room that was reserved and not used, if it is more than growing would have left.
-  void trim() {
+  public void trim() {
+    isGrowingQuickly = false;
     if (stamps.capacity() > stamps.size() + stamps.size() / 2 + 64) {
       stamps.resize(stamps.size() + stamps.size() / 16);
     }
@@ -162,7 +156,7 @@ public final class CausalIndex {
   }
 
   int lamport(int burst) {
-    return burst == NONE ? 0 : stamps.readerAt(burst).readInt();
+    return burst == NONE ? 0 : stamps.intAt(burst);
   }
 
   /// Whether the next edit in `log`, which is null for a new author, must open a new burst.
@@ -267,7 +261,7 @@ public final class CausalIndex {
   private void makeRoom() {
     // The writer would grow by half, which is too much to keep for as long as a story is open.
     if (stamps.size() > LONG_STAMPS_BYTES && stamps.capacity() - stamps.size() < MOST_STAMP_BYTES) {
-      stamps.resize(stamps.size() + stamps.size() / 8);
+      stamps.resize(stamps.size() + stamps.size() / (isGrowingQuickly ? 1 : 8));
     }
     int before = latest.length;
     if (before < logs.size() * STRIDE) {

@@ -3,7 +3,6 @@ package org.quillhouse.text.history;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
-import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 
 /// The characters that one author inserted, indexed by their [CharacterSlots], in chunks of 4,096.
@@ -56,15 +55,15 @@ public final class Characters {
     }
   }
 
-  /// Stores the next `length` bytes of `ascii` from `slot` on.
-  void put(int slot, ByteReader ascii, int length) {
+  /// Stores `length` bytes of `ascii`, which begin at `from`, from `slot` on.
+  void put(int slot, byte[] ascii, int from, int length) {
     for (int at = slot, part; at < slot + length; at += part) {
       part = makeRoom(at, slot + length);
-      if (lastWidth == 1) {
-        ascii.readInto(last, offset(at), part);
+      if (lastWidth == 1 && part > 1) {
+        System.arraycopy(ascii, from + at - slot, last, offset(at), part);
       } else {
         for (int i = 0; i < part; i++) {
-          set(offset(at) + i, ascii.readByte());
+          set(offset(at) + i, ascii[from + at - slot + i]);
         }
       }
     }

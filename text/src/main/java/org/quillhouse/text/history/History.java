@@ -9,11 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.text.codec.AuthorTable;
-import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.DecodedPage;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
@@ -98,11 +96,14 @@ public final class History implements KnownSteps {
   /// @param assembler this history's, which keeps a transaction that the batch does not finish
   /// @return how far the batch takes each of its authors
   /// @throws MalformedException if it is bad or an edit does not apply; those before have applied
-  public SortedMap<Author, Integer> applyPage(
-      byte[] batch, int maxWeight, TransactionAssembler assembler) {
-    var loader = new PageLoader(this, assembler);
-    Batch.decode(batch, new AuthorTable(), maxWeight, loader);
-    return loader.ends();
+  public Version applyPage(byte[] batch, int maxWeight, TransactionAssembler assembler) {
+    return applyPage(new DecodedPage(batch, maxWeight), assembler);
+  }
+
+  /// The same for a batch that has been read already.
+  public Version applyPage(DecodedPage page, TransactionAssembler assembler) {
+    new PageLoader(this, assembler, page).load();
+    return Version.endsOf(page);
   }
 
   /// Applies an edit that must be ready.
@@ -115,20 +116,13 @@ public final class History implements KnownSteps {
   }
 
   public void applyPages(List<byte[]> batches) {
-    applyPages(batches, Integer.MAX_VALUE, new TransactionAssembler(this), _ -> {});
-  }
-
-  /// Does [#applyPage] for each, and gives `onApplied` each answer.
-  public void applyPages(
-      List<byte[]> batches,
-      int maxWeight,
-      TransactionAssembler assembler,
-      Consumer<SortedMap<Author, Integer>> onApplied) {
-    var room = new RoomForPages(this, batches.stream().mapToLong(batch -> batch.length).sum());
+    var assembler = new TransactionAssembler(this);
+    var buffers = new DecodedPage.Buffers();
+    causalIndex.growQuickly();
     for (byte[] batch : batches) {
-      onApplied.accept(applyPage(batch, maxWeight, assembler));
-      room.onApplied(batch.length);
+      applyPage(new DecodedPage(batch, Integer.MAX_VALUE, buffers), assembler);
     }
+    causalIndex.trim();
   }
 
   public Version version() {

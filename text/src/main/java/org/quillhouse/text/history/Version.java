@@ -9,11 +9,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.codec.DecodedPage;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -26,6 +28,8 @@ import org.quillhouse.text.edit.Unicode;
 /// O(log authors); everything else is linear.
 public final class Version {
   public static final Version EMPTY = new Version(new Author[0], new int[0]);
+
+  private static final int FEW_EDITS = 64;
 
   private final Author[] authors;
   private final int[] counts;
@@ -49,6 +53,49 @@ public final class Version {
       version.counts[i] = count;
     }
     return version;
+  }
+
+  /// How far `edits` take each of their authors. It is quickest for the few of live typing.
+  public static Version endsOf(List<? extends Edit> edits) {
+    if (edits.size() > FEW_EDITS) {
+      return EMPTY.with(edits);
+    }
+    var authors = new Author[edits.size()];
+    var counts = new int[edits.size()];
+    int size = 0;
+    for (Edit edit : edits) {
+      int at = Arrays.binarySearch(authors, 0, size, edit.author());
+      if (at < 0) {
+        at = ~at;
+        System.arraycopy(authors, at, authors, at + 1, size - at);
+        System.arraycopy(counts, at, counts, at + 1, size++ - at);
+        authors[at] = edit.author();
+        counts[at] = 0;
+      }
+      counts[at] = Math.max(counts[at], edit.end());
+    }
+    return size == authors.length
+        ? new Version(authors, counts)
+        : new Version(Arrays.copyOf(authors, size), Arrays.copyOf(counts, size));
+  }
+
+  /// How far `page` takes each of its authors.
+  public static Version endsOf(DecodedPage page) {
+    var version = new Version(page.writers(), new int[page.writers().length]);
+    Arrays.setAll(version.counts, page::endOfWriter);
+    return version;
+  }
+
+  /// The number of authors.
+  public int size() {
+    return authors.length;
+  }
+
+  /// In the order of the authors.
+  public void forEach(ObjIntConsumer<Author> each) {
+    for (int i = 0; i < authors.length; i++) {
+      each.accept(authors[i], counts[i]);
+    }
   }
 
   public int count(Author author) {

@@ -49,18 +49,20 @@ final class LeafChanges {
 
   /// @param slotsBefore by author, how many slots the earlier text had
   /// @param expected about how many changes there are
+  /// @param characters about how many they insert
   LeafChanges(
       AuthorLogs logs,
       PieceTree tree,
       BitSet leaves,
       int[] slotsBefore,
       Earlier earlier,
-      int expected) {
+      int expected,
+      int characters) {
     this.logs = logs;
     this.slotsBefore = Arrays.copyOf(slotsBefore, logs.size());
     this.earlier = earlier;
     changes = new int[(expected + leaves.cardinality() + 2) * STRIDE];
-    text = new int[expected];
+    text = new int[characters];
     bounds = new int[2 * leaves.length()];
     LongConsumer visitor = this::visit;
     leaves.stream()

@@ -16,21 +16,15 @@ public final class TextDifference {
 
   private final AuthorLogs logs;
 
-  // The copy as it was made.
-  private final int spansCopied;
-  private final int[] stepsCopied;
-  private final int[] slotsCopied;
-  private final Tombstones tombstonesCopied;
+  /// The copy as it was made.
+  private final AuthorLogs copied;
 
   private @Nullable Prepared prepared;
 
-  /// @param logs the copy's, before it gets any edit
-  public TextDifference(AuthorLogs logs) {
+  /// @param logs the copy's, which will grow
+  public TextDifference(AuthorLogs copied, AuthorLogs logs) {
+    this.copied = copied;
     this.logs = logs;
-    spansCopied = logs.stream().mapToInt(AuthorLog::spanCount).sum();
-    stepsCopied = logs.stream().mapToInt(AuthorLog::count).toArray();
-    slotsCopied = logs.stream().mapToInt(log -> log.slots.count()).toArray();
-    tombstonesCopied = new Tombstones(logs);
   }
 
   /// Does most of the work of [#tell] ahead of time.
@@ -40,10 +34,20 @@ public final class TextDifference {
     BitSet leaves = tree.leaves();
     var nextLeaves = new int[leaves.length()];
     leaves.stream().forEach(leaf -> nextLeaves[leaf] = tree.leafAfter(leaf));
-    int spans = logs.stream().mapToInt(AuthorLog::spanCount).sum() - spansCopied;
+    int spans = spanCount(logs) - spanCount(copied);
+    int characters =
+        logs.stream().mapToInt(log -> log.slots.count()).sum()
+            - copied.stream().mapToInt(log -> log.slots.count()).sum();
+    int[] slots = copied.stream().mapToInt(log -> log.slots.count()).toArray();
     var changes =
-        new LeafChanges(logs, tree, leaves, slotsCopied, tombstonesCopied::countVisible, spans);
+        new LeafChanges(
+            logs, tree, leaves, slots, new Tombstones(copied)::countVisible, spans, characters);
     prepared = new Prepared(tree, nextLeaves, changes);
+  }
+
+  /// The copy is about to get edits that the original will not have.
+  public void forgetPrepared() {
+    prepared = null;
   }
 
   /// @param tree the copy's, which must now have every step that the original has
@@ -67,6 +71,7 @@ public final class TextDifference {
             slotsBefore,
             (author, from, to) ->
                 original.countVisible(Piece.key(originalIndexes[author], from), to - from),
+            0,
             0);
     for (int leaf = 0, at = 0; leaf != TreeNodes.NONE; leaf = tree.leafAfter(leaf)) {
       at = (ready == null || stale.get(leaf) ? fresh : ready.changes()).tell(leaf, at, listener);
@@ -91,7 +96,7 @@ public final class TextDifference {
   private void visitKeysSinceCopy(
       AuthorLog log, DeletedRanges deleted, DeletedRanges.Visitor visitor) {
     AuthorLog copy = logs.of(log.author);
-    int from = log.index < stepsCopied.length ? stepsCopied[log.index] : 0;
+    int from = log.index < copied.size() ? copied.get(log.index).count() : 0;
     for (int span = copy.spanOf(from); from < log.count(); from = copy.end(span++)) {
       int to = Math.min(copy.end(span), log.count());
       if (copy.isInsert(span)) {
@@ -101,5 +106,9 @@ public final class TextDifference {
         deleted.add(lowest, lowest + to - from, visitor);
       }
     }
+  }
+
+  private static int spanCount(AuthorLogs logs) {
+    return logs.stream().mapToInt(AuthorLog::spanCount).sum();
   }
 }

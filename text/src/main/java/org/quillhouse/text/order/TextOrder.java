@@ -40,7 +40,7 @@ public final class TextOrder {
   /// A newcomer steps over this many siblings, one by one, before their tie gets a sorted set.
   private static final int LONG_TIE = 8;
 
-  /// A [TreeRanking] of everything is quicker once this many spans wait, if they are a quarter of
+  /// A [TreeRanking] of everything is quicker once this many spans wait, if they are an eighth of
   /// all.
   private static final int LONG_BACKLOG = 64;
 
@@ -135,7 +135,7 @@ public final class TextOrder {
   private void placeBacklog(@Nullable ChangeListener listener) {
     int waiting = history.spanCount() - spansPlaced;
     spansPlaced = history.spanCount();
-    boolean startOver = waiting >= Math.max(LONG_BACKLOG, spansPlaced / 4);
+    boolean startOver = waiting >= Math.max(LONG_BACKLOG, spansPlaced / 8);
     if (startOver) {
       tree = PieceTree.of(logs);
       longTies.clear();

@@ -11,6 +11,7 @@ import org.quillhouse.text.HostileHistory;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.AuthorTable;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.DecodedPage;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -33,6 +34,31 @@ public class PageLoaderTest {
         int at = random.nextInt(page.length);
         page[at] =
             (byte) (random.nextBoolean() ? page[at] + 1 : page[at] ^ (1 << random.nextInt(8)));
+        checkAgainstEditByEdit(known, page);
+      }
+    }
+  }
+
+  @Test
+  void aDeletedSelectionIsAppliedWholeOrNotAtAllWhereverItsPageIsCutOrDamaged() {
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new Random(seed);
+      var replica = new Replica();
+      var known = new ArrayList<Edit>();
+      for (int i = 0; i < 40; i++) {
+        var author = new Author("ana", random.nextInt(4));
+        known.add(replica.insert(author, random.nextInt(replica.length() + 1), "word", 0));
+      }
+      var next = new ArrayList<Edit>();
+      for (int i = 0; i < 5; i++) {
+        int from = random.nextInt(replica.length() - 12);
+        next.addAll(replica.delete(new Author("ben", i % 2), from, from + 12, 0));
+      }
+      checkAgainstEditByEdit(known, Batch.seal(next));
+      checkAgainstEditByEdit(known, Batch.encode(next.subList(0, random.nextInt(next.size()))));
+      for (int damages = 0; damages < 100; damages++) {
+        byte[] page = Batch.encode(next);
+        page[random.nextInt(page.length)] ^= (byte) (1 << random.nextInt(8));
         checkAgainstEditByEdit(known, page);
       }
     }
@@ -64,6 +90,17 @@ public class PageLoaderTest {
     var quick = new History();
     known.forEach(slow::apply);
     known.forEach(quick::apply);
+
+    var decoded = new ArrayList<Edit>();
+    var fromRows = new ArrayList<Edit>();
+    assertThat(takes(() -> fromRows.addAll(new DecodedPage(page, MAX_WEIGHT).edits())))
+        .isEqualTo(takes(() -> decoded.addAll(Batch.decode(page, MAX_WEIGHT))));
+    assertThat(fromRows).isEqualTo(decoded);
+    if (!decoded.isEmpty()) {
+      assertThat(Version.endsOf(new DecodedPage(page, MAX_WEIGHT)))
+          .isEqualTo(Version.endsOf(decoded))
+          .isEqualTo(Version.EMPTY.with(decoded));
+    }
 
     boolean slowTook =
         takes(() -> Batch.decode(page, new AuthorTable(), MAX_WEIGHT, oneByOne(slow)));

@@ -10,6 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.laptop.StoryWatcher;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
@@ -79,8 +81,10 @@ class SealedPagesTest {
     assertThat(edits).hasSize(1);
   }
 
-  @Test
-  void aKeyFromAQuickLaptopDoesNotWaitForASlowOneToMergeABacklog() {
+  /// The second backlog's last page is so short that it could be typing.
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 2_600})
+  void aKeyFromAQuickLaptopDoesNotWaitForASlowOneToMergeABacklog(int edits) {
     startStory();
     Laptop quick = cluster.laptop("quick", homes().getFirst(), false);
     Laptop slow = cluster.laptop("slow", homes().getLast(), false);
@@ -88,7 +92,7 @@ class SealedPagesTest {
     OpenStory read = slow.open("hot");
     quick.host.backgroundMicros = 40_000;
     slow.host.backgroundMicros = 600_000;
-    writeOffline(1, 3_000);
+    writeOffline(1, edits);
 
     reporters.getFirst().machine.online();
     for (int keys = 1; keys <= 50; keys++) {
@@ -97,7 +101,62 @@ class SealedPagesTest {
       assertThat(read.replica().text().replaceAll("[^k]", "")).hasSize(keys);
     }
 
-    assertThat(read.replica().text()).hasSize(START.length() + 3_050);
+    assertThat(read.replica().text()).hasSize(START.length() + edits + 50);
+  }
+
+  @Test
+  void aBacklogThatPausesIsStillShownAsOneEdit() {
+    startStory();
+    var merges = new ArrayList<Version>();
+    Laptop reader = cluster.laptop("reader", homes().getFirst(), true);
+    reader.host.backgroundMicros = 100_000;
+    reader
+        .open("hot")
+        .watch(
+            new StoryWatcher() {
+              @Override
+              public void changed(int at, int deleted, String inserted) {}
+
+              @Override
+              public void onMerged(History history, Version before) {
+                merges.add(before);
+              }
+            });
+    writeOffline(1, 80_000);
+    cluster.servers.forEach(server -> server.chargeForEachEdit(25));
+
+    reporters.getFirst().machine.online();
+    cluster.pass(300);
+    cluster.servers.forEach(server -> server.stallWritesFor(400));
+    cluster.pass(6_000);
+
+    assertThat(merges).hasSize(1);
+  }
+
+  @Test
+  void aKeyPassesAnotherThatWaitsForABacklog() {
+    OpenStory desk = startStory();
+    Laptop slow = cluster.laptop("slow", homes().getLast(), false);
+    slow.host.backgroundMicros = 2_000_000;
+    OpenStory read = slow.open("hot");
+    Laptop unaware = cluster.laptop("unaware", homes().getFirst(), false);
+    unaware.host.backgroundMicros = 2_000_000;
+    OpenStory typed = unaware.open("hot");
+    writeOffline(1, 3_000);
+    reporters.getFirst().machine.online();
+    cluster.millisUntil(() -> desk.replica().length() > START.length());
+
+    for (int keys = 1; keys <= 20; keys++) {
+      desk.insert(cluster.random.nextInt(START.length()), "D");
+      typed.insert(cluster.random.nextInt(START.length()), "k");
+      cluster.pass(30);
+      assertThat(read.replica().text().replaceAll("[^kD]", "")).isEqualTo("k".repeat(keys));
+    }
+
+    cluster.pass(5_000);
+    assertThat(read.replica().text())
+        .hasSize(START.length() + 3_040)
+        .isEqualTo(desk.replica().text());
   }
 
   @Test

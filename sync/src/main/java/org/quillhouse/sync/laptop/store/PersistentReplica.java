@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -18,7 +17,6 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
-import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Receipt;
@@ -32,7 +30,6 @@ import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
-import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.TransactionAssembler;
 import org.quillhouse.text.history.Version;
 
@@ -216,7 +213,7 @@ public final class PersistentReplica {
 
   /// Takes the tags that came with saved `edits`, which the caller then records and applies.
   public void expectReceipts(long issuer, List<Edit> edits, List<Long> tags) {
-    receipts.expect(Receipt.allOf(issuer, EditLists.ends(edits), tags));
+    receipts.expect(Receipt.allOf(issuer, Version.endsOf(edits), tags));
   }
 
   public boolean isCompacting() {
@@ -284,19 +281,28 @@ public final class PersistentReplica {
     }
   }
 
-  /// Returns work for another thread.
-  public Supplier<Optional<BulkMerge>> prepareMerge(
-      List<Delivery> deliveries, long issuer, BulkMerge.Goal goal) {
-    History frozen = replica.history().frozen();
-    List<Edit> parts = assembler.parts();
-    return () -> BulkMerge.of(frozen, parts, deliveries, issuer, goal);
+  public BulkMerge beginMerge(long issuer) {
+    return new BulkMerge(replica.history(), issuer, clock);
+  }
+
+  /// Returns work for another thread, which says whether `merge` is still of use.
+  public Supplier<Boolean> nextStep(BulkMerge merge, List<Delivery> more, BulkMerge.Goal goal) {
+    return merge.step(lackedBy(merge), more, goal);
+  }
+
+  private List<Edit> lackedBy(BulkMerge merge) {
+    var edits =
+        new ArrayList<>(replica.history().lacking(merge.history().version(), Integer.MAX_VALUE));
+    edits.addAll(assembler.parts());
+    return edits;
   }
 
   /// As [#findFork(List)], for all that went into `merge`.
   public @Nullable Id findFork(BulkMerge merge) {
     Id fork = null;
-    for (int i = 0; fork == null && i < merge.ends().size(); i++) {
-      if (merge.ends().get(i).entrySet().stream()
+    int count = unsavedEdits.unsavedCount() == 0 ? 0 : merge.ends().size();
+    for (int i = 0; fork == null && i < count; i++) {
+      if (merge.ends().get(i).stream()
           .anyMatch(end ->
               unsavedEdits.isUnacknowledged(end.getKey(), 0, end.getValue())
                   || mayBeRemake(end.getKey()))) {
@@ -309,20 +315,12 @@ public final class PersistentReplica {
   /// Gives `merge` what the replica has got since it was prepared, and makes it the replica. It
   /// must have no fork, and no rebase may have come between.
   public void adopt(BulkMerge merge) {
-    Replica merged = merge.replica();
-    var since =
-        new ArrayList<>(replica.history().lacking(merged.history().version(), Integer.MAX_VALUE));
-    since.addAll(assembler.parts());
-    for (Edit edit : since) {
-      for (Edit part : merge.assembler().add(edit)) {
-        checkState(fits(merged.apply(part)), "a replica's own edit does not apply to its copy");
-      }
-    }
-    replica = merged;
+    checkState(merge.add(lackedBy(merge)), "a replica's own edit does not apply to its copy");
+    replica = merge.replica();
     assembler = merge.assembler();
 
     merge.deliveries().forEach(delivery -> notePage(delivery.batch()));
-    receipts.expect(merge.receipts());
+    receipts.expect(merge.takeReceipts());
     storyFile.addTogether(
         merge.deliveries().stream().map(it -> new StoryFileEntry.Page(it.batch())).toList(),
         SOON_MILLIS);

@@ -115,6 +115,10 @@ final class StoryFile {
       folderIndex.claim();
       StoryFileEntry.write(waiting, StoryFileEntry.Format.CURRENT);
     }
+    if (entries.size() > 1) {
+      // Growing by halves would copy a crowd's pages three times.
+      waiting.resize(waiting.capacity() + entries.stream().mapToInt(StoryFile::bytesOf).sum());
+    }
     for (StoryFileEntry entry : entries) {
       StoryFileEntry.write(waiting, entry);
     }
@@ -176,6 +180,13 @@ final class StoryFile {
     } else {
       done.run();
     }
+  }
+
+  /// With some room for its receipts.
+  private static int bytesOf(StoryFileEntry entry) {
+    return entry instanceof StoryFileEntry.Page(byte[] batch)
+        ? batch.length + batch.length / 16
+        : 0;
   }
 
   private void writeWithin(long delayMillis) {

@@ -44,6 +44,11 @@ public final class ReceiptSigner {
     return checksum;
   }
 
+  /// The same object for as long as [#tag] gives the same answers.
+  public Object signingKey() {
+    return macs.getFirst();
+  }
+
   /// The tag tells a laptop nothing of `sum`, which is the [#checksum] of the first `count` steps.
   public long tag(String story, Author author, int count, long sum) {
     return tag(macs.getFirst(), story, author, count, sum);

@@ -178,10 +178,12 @@ public final class LoadedStory {
   /// Keeps a page that has just been saved as part of the snapshot. A log comes back from disk as
   /// unsaved edits, which take ten times the memory, so the snapshot is written every few pages.
   public void adopt(SavedPage page) {
+    // A snapshot writes all that is unsaved again, which in a crowd is a page for each author.
     if (pages.adopt(page)
-        && ++adoptedPages % PAGES_PER_SNAPSHOT == 0
+        && ++adoptedPages >= Math.max(PAGES_PER_SNAPSHOT, replica.unsettled().size())
         && log != null
         && !pages.maySeal()) {
+      adoptedPages = 0;
       log.snapshot();
     }
   }

@@ -2,17 +2,13 @@ package org.quillhouse.sync.node.pacing;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.replica.CheckedBatch;
-import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Checksum;
-import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.MalformedException;
-import org.quillhouse.text.edit.Edit;
 
 /// Has a node's packed offers decoded and measured off its thread, a few at a time, and each
 /// caller's in turn. So the node's thread never has more than a few pages ahead of a keystroke, and
@@ -53,8 +49,7 @@ public final class PageChecks {
   /// Any thread may call this.
   Supplier<CheckedBatch> check(byte[] batch) {
     try {
-      List<Edit> edits = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
-      var checked = CheckedBatch.of(batch, edits, checksum);
+      var checked = CheckedBatch.of(batch, checksum);
       return () -> checked;
     } catch (MalformedException e) {
       return () -> {

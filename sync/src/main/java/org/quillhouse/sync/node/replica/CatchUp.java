@@ -13,8 +13,12 @@ public final class CatchUp {
   private final History saved;
   private final SnapshotPages pages;
   private final @Nullable ReceiptIssuer receipts;
+
+  /// It leaves out the pages that have been sent, until the last of them has.
   private Version has;
+
   private int nextPage;
+  private boolean isAmongPages;
 
   /// Whether the reader is so far behind that the shared tail is probably all new to it.
   private boolean lacksTail;
@@ -32,30 +36,44 @@ public final class CatchUp {
   }
 
   public boolean isDone() {
-    return has.covers(saved.version());
+    return !lacksPage() && has.covers(saved.version());
+  }
+
+  /// Moves on to the first page that the subscriber lacks, if there is one.
+  private boolean lacksPage() {
+    while (nextPage < pages.size() && has.covers(pages.get(nextPage).reach())) {
+      nextPage++;
+    }
+    if (nextPage == pages.size() && isAmongPages) {
+      isAmongPages = false;
+      has = has.union(pages.sealed());
+    }
+    return nextPage < pages.size();
   }
 
   /// The next chunk, of which there must be one.
   public Reply.Chunk next(int subscriptionId) {
     packedWeight = 0;
-    while (nextPage < pages.size()) {
-      SnapshotPages.Page page = pages.get(nextPage++);
-      if (!has.covers(page.reach())) {
-        lacksTail = true;
-        return chunk(subscriptionId, page, true);
-      }
+    if (lacksPage()) {
+      SnapshotPages.Page page = pages.get(nextPage);
+      List<Long> tags =
+          receipts == null ? List.of() : receipts.tagsFor(page, pages.tagsOf(nextPage));
+      nextPage++;
+      isAmongPages = true;
+      lacksTail = true;
+      return new Reply.Chunk(subscriptionId, remainingWeight(), true, page.batch(), tags);
     }
     if (lacksTail) {
       lacksTail = false;
       SnapshotPages.Page tail = pages.recentTail();
       if (!has.covers(tail.reach())) {
-        return chunk(subscriptionId, tail, false);
+        return unsealedChunk(subscriptionId, tail);
       }
     }
     List<Edit> edits = saved.lacking(has, SnapshotPages.PAGE_WEIGHT);
     SnapshotPages.Page rest = SnapshotPages.Page.pack(edits);
     packedWeight = rest.weight();
-    return chunk(subscriptionId, rest, false);
+    return unsealedChunk(subscriptionId, rest);
   }
 
   /// How much work the last chunk was, which is none if it was packed already.
@@ -63,10 +81,14 @@ public final class CatchUp {
     return packedWeight;
   }
 
-  private Reply.Chunk chunk(int subscriptionId, SnapshotPages.Page page, boolean sealed) {
+  private Reply.Chunk unsealedChunk(int subscriptionId, SnapshotPages.Page page) {
     has = has.union(page.reach());
-    long remaining = isDone() ? 0 : 1 + pages.weightFrom(nextPage);
+
     List<Long> tags = receipts == null ? List.of() : receipts.tagsFor(page);
-    return new Reply.Chunk(subscriptionId, remaining, sealed, page.batch(), tags);
+    return new Reply.Chunk(subscriptionId, remainingWeight(), false, page.batch(), tags);
+  }
+
+  private long remainingWeight() {
+    return isDone() ? 0 : 1 + pages.weightFrom(nextPage);
   }
 }

@@ -4,11 +4,15 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.DecodedPage;
+import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Transactions;
+import org.quillhouse.text.history.PageNeeds;
 
 /// The edits of one offer or forward, decoded and checksummed. It is the one form in which edits
 /// enter a story, from a laptop or from another node, whether they are a key or a backlog.
@@ -33,9 +37,15 @@ public final class CheckedBatch {
   private final List<Edit> edits;
   private final @Nullable MeasuredParts parts;
 
-  private CheckedBatch(List<Edit> edits, @Nullable MeasuredParts parts) {
+  private final @Nullable Page page;
+
+  /// What spares the node's thread a look at each of a page's edits.
+  record Page(DecodedPage rows, PageNeeds needs) {}
+
+  private CheckedBatch(List<Edit> edits, @Nullable MeasuredParts parts, @Nullable Page page) {
     this.edits = edits;
     this.parts = parts;
+    this.page = page;
   }
 
   /// For edits whose bytes are not worth keeping.
@@ -44,17 +54,22 @@ public final class CheckedBatch {
         !edits.isEmpty()
             && EditLists.weight(edits) <= MOST_KEYS_WEIGHT
             && Transactions.areWholeAndConsecutive(edits);
-    return new CheckedBatch(edits, isWhole ? new MeasuredParts(edits, checksum) : null);
+    return new CheckedBatch(edits, isWhole ? new MeasuredParts(edits, checksum) : null, null);
   }
 
-  /// @param edits as they were decoded from `batch`
-  public static CheckedBatch of(byte[] batch, List<Edit> edits, Checksum checksum) {
+  /// For a standalone batch, which may be a page.
+  ///
+  /// @throws MalformedException if it is bad
+  public static CheckedBatch of(byte[] batch, Checksum checksum) {
+    var rows = new DecodedPage(batch, Protocol.MAX_BATCH_WEIGHT);
+    List<Edit> edits = rows.edits();
     int weight = EditLists.weight(edits);
     return Batch.isPacked(batch)
             && weight <= SnapshotPages.PAGE_WEIGHT
             && batch.length <= MOST_BYTES_PER_WEIGHT * weight
             && Transactions.areWholeAndConsecutive(edits)
-        ? new CheckedBatch(edits, new MeasuredParts(edits, checksum, batch))
+        ? new CheckedBatch(
+            edits, new MeasuredParts(edits, checksum, batch), new Page(rows, new PageNeeds(edits)))
         : of(edits, checksum);
   }
 
@@ -67,7 +82,12 @@ public final class CheckedBatch {
   }
 
   public boolean isPage() {
-    return parts != null && parts.batch() != null;
+    return page != null;
+  }
+
+  /// Only of a batch that [#isPage].
+  Page page() {
+    return Objects.requireNonNull(page);
   }
 
   /// The bytes in which it goes to other nodes. Only a page keeps them.

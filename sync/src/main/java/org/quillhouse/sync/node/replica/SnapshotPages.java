@@ -14,6 +14,7 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Prerequisites;
 import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.PageNeeds;
 import org.quillhouse.text.history.Version;
 
 /// A story's saved history as a list of packed pages that never change, and a short tail after
@@ -32,7 +33,7 @@ public final class SnapshotPages {
   /// How far the packed tail may lag before it is packed again.
   private static final int STALE_WEIGHT = 4 << 10;
 
-  private static final int REACH_BYTES_PER_AUTHOR = 16;
+  private static final int REACH_BYTES_PER_AUTHOR = 24;
 
   /// @param reach how far the page takes each of its authors
   /// @param needs what must come before it, until it is added
@@ -77,6 +78,7 @@ public final class SnapshotPages {
   private final StoryUsageByUser usage;
   private final SavedChecksums checksums;
   private final List<Page> pages = new ArrayList<>();
+  private final List<ReceiptIssuer.KeptTags> tags = new ArrayList<>();
 
   /// For each index up to the number of pages, the weight of the pages before it.
   private long[] weightsBefore = {0};
@@ -128,6 +130,7 @@ public final class SnapshotPages {
         reach.stream().mapToLong(it -> checksums.sumAt(it.getKey(), it.getValue())).toArray();
     pages.add(
         new Page(page.batch(), reach, Version.EMPTY, Version.EMPTY, page.weight(), Map.of(), sums));
+    tags.add(new ReceiptIssuer.KeptTags());
     if (pages.size() == weightsBefore.length) {
       weightsBefore = Arrays.copyOf(weightsBefore, 2 * pages.size());
     }
@@ -147,8 +150,7 @@ public final class SnapshotPages {
     Author author = page.end().author();
     if (page.weight() < PAGE_WEIGHT / 8) {
       return false;
-    } else if (unfinished.isEmpty()
-        && saved.canFollow(sealed, author, page.edits().getFirst().number())) {
+    } else if (unfinished.isEmpty() && buildsOnlyOnPages(page)) {
       Version reach = Version.of(Map.of(author, page.end().count()));
       Map<String, Integer> weights = Map.of(author.user(), page.weight());
       add(
@@ -168,6 +170,23 @@ public final class SnapshotPages {
       return false;
     }
     return true;
+  }
+
+  private boolean buildsOnlyOnPages(SavedPage page) {
+    PageNeeds needs = page.needs();
+    return needs != null
+        ? needs.areWithin(sealed)
+        : saved.canFollow(sealed, page.end().author(), page.edits().getFirst().number());
+  }
+
+  /// All that is on the pages.
+  Version sealed() {
+    return sealed;
+  }
+
+  /// Where a page's tags are kept, once a laptop has been sent them.
+  ReceiptIssuer.KeptTags tagsOf(int index) {
+    return tags.get(index);
   }
 
   /// Cheap enough to ask after every edit.

@@ -21,7 +21,6 @@ import org.quillhouse.sync.node.replica.AuthorProgress.Unsaved;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.Checksum;
-import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -257,6 +256,9 @@ public final class StoryReplica implements KnownSteps {
   /// Whether a whole `batch` is its author's very next steps, and all that it refers to is
   /// [#openTo] them.
   public boolean isReadyFor(CheckedBatch batch) {
+    if (batch.isPage()) {
+      return batch.page().needs().areMetBy(this, saved);
+    }
     List<Edit> edits = batch.edits();
     boolean standsAlone = edits.size() == 1 && !Prerequisites.refersToOthers(edits.getFirst());
     return Transactions.allApply(edits, standsAlone ? this : openTo(batch.author()));
@@ -292,13 +294,12 @@ public final class StoryReplica implements KnownSteps {
     if (saveIfHere(end)) {
       return true;
     }
-    List<Edit> edits = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
-    CheckedBatch page = CheckedBatch.of(batch, edits, checksum);
+    CheckedBatch page = CheckedBatch.of(batch, checksum);
     if (page.isPage() && page.from() == saved.count(page.author()) && isReadyFor(page)) {
       addUnsaved(page, 0, false);
       return save(get(page.author()), page.end());
     }
-    return edits.stream().allMatch(this::addSaved);
+    return page.edits().stream().allMatch(this::addSaved);
   }
 
   /// The same for a replica that has no log and casts no votes, at a tenth of the cost. The bytes
@@ -315,7 +316,7 @@ public final class StoryReplica implements KnownSteps {
       // Even a bad page may have applied in part.
       if (saved.count(end.author()) > from) {
         int weight = (int) (saved.weight() - weightBefore);
-        onLoaded(new SavedPage(batch, saved.viewOf(end.author(), from), weight, end));
+        onLoaded(new SavedPage(batch, saved.viewOf(end.author(), from), weight, end, null));
       }
     }
     return hasSaved(end);
@@ -454,14 +455,19 @@ public final class StoryReplica implements KnownSteps {
   /// again.
   private void savePage(AuthorProgress progress, CheckedBatch page) {
     long weightBefore = saved.weight();
-    page.edits().forEach(saved::append);
+    saved.applyPage(page.page().rows(), new TransactionAssembler(saved));
     progress.saveNextPage();
     usage.countUnsaved(progress, page.parts(), page.graceMillis(), -1);
     recount(progress);
     if (listener != null) {
       int weight = (int) (saved.weight() - weightBefore);
       listener.onSaved(
-          new SavedPage(page.batch(), page.edits(), weight, progress.voteAt(page.end())));
+          new SavedPage(
+              page.batch(),
+              page.edits(),
+              weight,
+              progress.voteAt(page.end()),
+              page.page().needs()));
     }
   }
 

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.replica.AuthorProgress.Unsaved;
+import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
@@ -92,7 +94,10 @@ final class CrowdedStory implements StoryReplica.Listener {
   }
 
   private void save(List<Edit> edits) {
-    CheckedBatch page = CheckedBatch.of(Batch.pack(edits), edits, CHECKSUM);
+    CheckedBatch page =
+        EditLists.weight(edits) > Protocol.MAX_BATCH_WEIGHT
+            ? home.check(edits)
+            : CheckedBatch.of(Batch.pack(edits), CHECKSUM);
     if (!page.isPage()) {
       assertThat(edits).allMatch(home::addSaved);
     } else {
