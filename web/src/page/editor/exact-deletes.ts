@@ -40,6 +40,10 @@ const WORDS_KEPT = [
   "Some words were kept.",
   "They were too new to be part of your selection. Read the passage again.",
 ] as const;
+const SELECTION_GONE = [
+  "Your selection had changed.",
+  "A colleague had deleted or replaced those words, so yours replace nothing. Read the passage again.",
+] as const;
 const MATCHES_KEPT = [
   "Some matches were left.",
   "A colleague had just changed them. The rest were replaced.",
@@ -142,6 +146,8 @@ export function exactDeletes(
     const selected = transaction.startState.selection.main;
     const firstUnchosen = unchosenIn(transaction.startState);
     const [only] = changes.length === 1 && !transaction.isUserEvent("input.replace") ? changes : [];
+    if (only && selected.empty && only.from === only.to && only.to === selected.to && firstUnchosen)
+      onSpared(...SELECTION_GONE);
     if (only && selected.from <= only.from && only.to <= selected.to)
       return firstUnchosen
         ? sparing(

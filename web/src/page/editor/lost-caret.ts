@@ -3,12 +3,14 @@ import {
   type Extension,
   Facet,
   Prec,
+  StateEffect,
   StateField,
   Transaction,
 } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import type { Range } from "../anchored-range";
 import { cellSelection } from "../formatting/cell-caret";
+import { crossesReshaping, RESHAPED, reshapings } from "../formatting/reshaped-tables";
 import { cellAt, endOf } from "../formatting/table";
 import { alreadyChosen } from "./exact-deletes";
 
@@ -16,12 +18,16 @@ const AGAIN = "Click or use an arrow key to place it again.";
 const reasonAbout = (what: string) =>
   `A colleague has deleted or moved the ${what} that your caret was in. ${AGAIN}`;
 const NEW_COLUMNS = `A colleague has changed the columns beside your caret. ${AGAIN}`;
+const NOT_MOVED = `${RESHAPED} Your caret stayed where it was. ${AGAIN}`;
+
+const notMoved = StateEffect.define<null>();
 
 /** Why the caret is no longer where the user put it, if it is not. */
 const whyLost = StateField.define<string | undefined>({
   create: () => undefined,
   update(why, transaction) {
     if (transaction.annotation(Transaction.remote)) return why ?? lossBy(transaction);
+    if (transaction.effects.some((effect) => effect.is(notMoved))) return NOT_MOVED;
     return transaction.selection ? undefined : why;
   },
 });
@@ -36,7 +42,7 @@ export function refusalOfKeys(state: EditorState): string | undefined {
 
 /**
  * A caret whose paragraph, row or cell a colleague has taken away takes no key until it is placed again.
- * It has fallen among words that its user never chose.
+ * It has fallen among words that its user never chose. So does one whose move to another cell has been refused.
  */
 export function lostCaret(onRefused: (reason: string) => void): Extension {
   const refuses = (state: EditorState) => {
@@ -51,11 +57,15 @@ export function lostCaret(onRefused: (reason: string) => void): Extension {
   };
   return [
     whyLost,
+    reshapings,
     // The filter of the lowest precedence runs first.
     Prec.lowest(
-      EditorState.transactionFilter.of((transaction) =>
-        isAtCaret(transaction) && refuses(transaction.startState) ? [] : transaction,
-      ),
+      EditorState.transactionFilter.of((transaction) => {
+        if (!isStepAcrossReshaping(transaction))
+          return isAtCaret(transaction) && refuses(transaction.startState) ? [] : transaction;
+        onRefused(NOT_MOVED);
+        return { effects: notMoved.of(null) };
+      }),
     ),
     Prec.highest(
       EditorView.domEventHandlers({
@@ -71,6 +81,19 @@ export function lostCaret(onRefused: (reason: string) => void): Extension {
       keydown: ({ key }, view) => void (/^(Arrow|Home|End)/.test(key) && place(view)),
     }),
   ];
+}
+
+/** A press has its own rule, and a search or a jump to a far line names no cell by counting. */
+function isStepAcrossReshaping(transaction: Transaction): boolean {
+  const { startState, selection, docChanged } = transaction;
+  const isByKey = transaction.annotation(Transaction.userEvent) === "select";
+  if (!selection || docChanged || !isByKey || startState.readOnly) return false;
+  const { head } = selection.main;
+  const lineOf = (at: number) => startState.doc.lineAt(at).number;
+  return (
+    Math.abs(lineOf(head) - lineOf(startState.selection.main.head)) <= 1 &&
+    crossesReshaping(startState, [{ from: head, to: head }])
+  );
 }
 
 function isAtCaret(transaction: Transaction): boolean {

@@ -8,6 +8,7 @@ import styles from "./read-only-view.css?inline";
 import { scrollAnchor } from "./scroll-anchor";
 import { specialCharacters } from "./special-characters";
 import { textDirection } from "./text-direction";
+import { wholeFigures } from "./whole-figures";
 
 /** Text to read and select but not to change. Like the editor, it draws only what is in view. */
 export class ReadOnlyView {
@@ -33,6 +34,7 @@ export class ReadOnlyView {
           textDirection,
           EditorView.contentAttributes.of(attributes),
           specialCharacters,
+          wholeFigures,
           scrollAnchor(0),
           keymap.of(standardKeymap),
           extensions,

@@ -1,8 +1,11 @@
 import { EditorSelection } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 
-/** Digits with the signs that group or divide them, as in 12,400.5, 14:30 or 1’000. */
-const FIGURE = /\p{Nd}+(?:[.,:'’٫٬\u00a0\u2009\u202f]\p{Nd}+)+\p{L}*/gu;
+/** A plus or a minus, unless it joins two words or figures, as in 2024-25. */
+const SIGNED = "(?<![\\p{L}\\p{N}%)+−-])[+−-]\\p{Nd}+";
+/** More digits after a sign that groups or divides them, as in 12,400.5, 14:30 or 1’000. */
+const GROUP = "(?:[.,:'’٫٬\u00a0\u2009\u202f]\\p{Nd}+)";
+const FIGURE = new RegExp(`(?:${SIGNED}${GROUP}*|\\p{Nd}+${GROUP}+)\\p{L}*`, "gu");
 const REACH = 64;
 
 /** A double click selects a whole figure. CodeMirror would take the 400 of 12,400. */

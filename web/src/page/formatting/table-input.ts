@@ -15,6 +15,7 @@ import { columnTraces } from "./column-traces";
 import { selectedLooks } from "./commands";
 import { formattedAs } from "./edit-plan";
 import { asMoved } from "./formatted-copy";
+import { crossesReshaping, RESHAPED } from "./reshaped-tables";
 import { cellAt, isRow, tableAround, tabs, widthOf } from "./table";
 import { tableKeys } from "./table-keys";
 import { type Edit, keepingCells } from "./table-rule";
@@ -59,6 +60,10 @@ export function tableInput(story: Story, onRefused: (reason: string) => void): E
       hasUnreadChange(state, edit);
     if (typeof kept === "string" || kept.edits.some(isUnchosen)) {
       onRefused(typeof kept === "string" ? kept : CHANGED);
+      return [];
+    }
+    if (asked.some(({ text }) => /[\t\n]./.test(text)) && crossesReshaping(state, kept.edits)) {
+      onRefused(`${RESHAPED} Look at the table, and try again.`);
       return [];
     }
     if (kept.edits.length === 0 && state.selection.main.empty) return [];

@@ -23,6 +23,7 @@ import {
 } from "./table";
 
 const NOT_IN_ONE_TABLE = "Cells go into one table. Select only cells of it, or paste outside it.";
+const ONLY_TABS = "A cell cannot hold a tab. Press the Tab key to go to the next cell.";
 const ONLY_ROWS_MOVE =
   "Only words, or whole rows, can be dragged. Cut those cells, and paste them.";
 
@@ -93,6 +94,8 @@ function fittedEdit(
   const width = widthOf(table);
   if (text === "\n") return [entered(doc, table, first, edit)];
   if (text === "\t" && table.length === 1 && from === endOf(first) && from === to) return [edit];
+  // A spreadsheet's empty cells come with their formatting.
+  if (/^\t+$/.test(text) && !edit.spans?.length) return ONLY_TABS;
   if (!isWords) {
     const end = to === last.from && first.from === from && from < to ? doc.lineAt(to - 1) : last;
     return areRows(doc, styles, first, end)

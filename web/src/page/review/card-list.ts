@@ -9,6 +9,7 @@ import type { Member } from "../story/member";
 import type { Card } from "./card-set";
 import { describeCard, showWordings } from "./card-view";
 import type { Cards } from "./cards";
+import { shiftsCells } from "./kept-rows";
 import { READING_MILLIS } from "./reading-delay";
 import { type CardStatus, mayCheck, type ReviewAnnotations } from "./review-annotations";
 import { type Drawing, Stepper } from "./stepper";
@@ -118,8 +119,23 @@ export class CardList {
     return {
       passage,
       toRead: this.#shown.summary,
-      actions: [...showWordings(wordings, styles, (words) => this.#keep(words)), copies, buttons],
+      actions: [
+        ...showWordings(
+          wordings,
+          styles,
+          (words) => this.#keep(words),
+          (wording) => this.#shiftsCells(card, wording),
+        ),
+        copies,
+        buttons,
+      ],
     };
+  }
+
+  #shiftsCells({ section }: Card, wording: Wording): boolean {
+    const { story, views } = this.#options;
+    const { doc } = (views.get(section) as EditorView).state;
+    return section === "body" && shiftsCells(story, doc, wording);
   }
 
   /** Differs between two cards, and whenever anybody changes one or the words that Keep would replace. */
@@ -172,7 +188,12 @@ export class CardList {
     const card = this.stepper.place;
     const wordings = card ? wordingsOf(story.replica, card) : [];
     const wording = wordings.find(({ text }) => text === words);
-    if (card && wording && this.#summaryOf(card, wordings) === this.#shown?.summary) {
+    if (
+      card &&
+      wording &&
+      !this.#shiftsCells(card, wording) &&
+      this.#summaryOf(card, wordings) === this.#shown?.summary
+    ) {
       const view = views.get(card.section) as EditorView;
       const { doc } = view.state;
       const spans = card.section === "body" ? stylesRestoredBy(story, wording.splices) : [];

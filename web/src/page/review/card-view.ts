@@ -12,6 +12,8 @@ import type { Change, Wording } from "./wordings";
 const MAX_ROWS = 4;
 /** Of what an undo claims, a row quotes this many steps of each range. */
 const MAX_STEPS_QUOTED = 80;
+const OTHER_COLUMNS =
+  "The table’s columns have changed since, so keeping this would put cells under other headings. Correct the cells instead.";
 
 /** The reasons that say most come first. */
 const REASONS: Clash["reason"][] = [
@@ -42,13 +44,16 @@ export function describeCard(text: Story, card: Card, checkers: readonly Checker
   ];
 }
 
-/** Each writer's wording. With `onKeep`, those that differ from the story have a button. */
+/** Each writer's wording. With `onKeep`, those that differ from the story have a button, unless they would shift cells. */
 export function showWordings(
   wordings: readonly Wording[],
   styles: readonly (readonly Span[])[],
   onKeep: ((text: string) => void) | undefined,
+  shiftsCells: (wording: Wording) => boolean = () => false,
 ): Child[] {
-  return wordings.map(({ users, text, splices, undoes }, index) => {
+  return wordings.map((wording, index) => {
+    const { users, text, splices, undoes } = wording;
+    const isUnfit = shiftsCells(wording);
     const spans = spansBetween(styles[index] ?? [], text.search(/\S/), text.trimEnd().length, 0);
     const isEmpty = text.trim() === "";
     const had = `${names(users)} had${isEmpty ? " nothing here" : ""}`;
@@ -62,8 +67,12 @@ export function showWordings(
       element("p", { class: "remark" }, splices.length > 0 ? had : `${had}, as it reads now`),
       !isEmpty &&
         element("blockquote", { dir: "auto" }, ...styledWords({ text: text.trim(), spans })),
-      ...(onKeep ? warnOf(undoes) : []),
-      onKeep && splices.length > 0 && button({ class: "button" }, () => onKeep(text), label),
+      ...(onKeep && !isUnfit ? warnOf(undoes) : []),
+      isUnfit && element("p", { class: "remark" }, OTHER_COLUMNS),
+      onKeep &&
+        !isUnfit &&
+        splices.length > 0 &&
+        button({ class: "button" }, () => onKeep(text), label),
     );
   });
 }

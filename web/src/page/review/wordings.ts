@@ -29,6 +29,8 @@ export interface Change {
 export interface Wording {
   /** More than one if their screens read the same. */
   readonly users: readonly string[];
+  /** The last step of the first of them. */
+  readonly screen: Step;
   readonly text: string;
   /** The characters that `text` is made of. */
   readonly letters: readonly Letters[];
@@ -85,10 +87,11 @@ export function wordingsOf(
   const isShown = (step: Step) =>
     wordings.some(({ screen }) => screen.author === step.author && had(replica, screen, step));
   return [...groupBy(wordings, ({ text }) => text)].map(([text, same]) => {
-    const shows = same[0]?.shows ?? Boolean;
+    const { shows, screen } = same[0] as (typeof same)[number];
     const wrong = text === present ? [] : fragments.filter((it) => shows(it) !== shownBy(now)(it));
     return {
       users: [...new Set(same.map(({ screen }) => writerOf(screen.author)))],
+      screen,
       text,
       letters: fragments.filter(shows).map((it) => ({ first: firstOf(it), text: it.text })),
       splices: splicesToggling(replica, wrong),
