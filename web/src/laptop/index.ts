@@ -38,6 +38,7 @@ export {
   ON,
   SECTIONS,
   STYLES,
+  StretchTable,
   spansBetween,
   takes,
 } from "../text";

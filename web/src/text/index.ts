@@ -41,6 +41,7 @@ export { TransactionAssembler } from "./history/transaction-assembler";
 export { covers, raise, type Version, versionWithin, writeVersion } from "./history/version";
 export type { AttributedText, Deed, Step } from "./order/attributed-text";
 export type { Horizon, Way } from "./order/piece-walk";
+export { StretchTable } from "./order/stretch-table";
 export type { Change, SectionChange } from "./order/text-order";
 export {
   type Caret,

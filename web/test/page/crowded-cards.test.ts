@@ -11,7 +11,7 @@ test("a review that puts off nearly all its work, while more edits come, ends wi
     const draft = Array.from({ length: 5 }, () => writing.sentence()).join(" ");
     const first = new Reviewer("ana").rewrite(`[|${draft}]`);
     const writers = [first, ...["ben", "cleo"].map((user) => new Reviewer(user).receive(first))];
-    const slow = new Reviewer("slow", 400, undefined, 1);
+    const slow = new Reviewer("slow", 400, undefined, { share: 1 });
     for (let edit = 0; edit < 14; edit++) {
       const writer = writing.pick(writers);
       if (writing.below(4) === 0) writer.receive(writing.pick(writers));

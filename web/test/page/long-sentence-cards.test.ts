@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { knownBug } from "../known-bug";
 import { Reviewer } from "./support/reviewer";
 
 test.each([1, 100])(
@@ -19,5 +20,22 @@ test.each([1, 100])(
     expect(fromCleosEnd.join()).toContain("ana");
     expect(follower.summary()).toEqual(fromCleosEnd);
     expect(new Reviewer("late").receive(ana, ben, cleo).summary()).toEqual(fromCleosEnd);
+  },
+);
+
+knownBug(
+  "a card in a long sentence ends in the same place on a screen that opens later",
+  /its end/,
+  () => {
+    const first = new Reviewer("w").rewrite(`[|${"votes ".repeat(600)}]`);
+    const [ana, ben] = ["ana", "ben"].map((user) =>
+      new Reviewer(user).receive(first).rewrite("votes [|7]"),
+    );
+    const follower = new Reviewer("follower").receive(ana as Reviewer, ben as Reviewer);
+    const [{ to } = { to: 0 }] = follower.cards();
+
+    follower.splice(to - 1, 0, "8");
+
+    expect(new Reviewer("late").receive(follower).summary(), "its end").toEqual(follower.summary());
   },
 );

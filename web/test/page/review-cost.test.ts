@@ -3,6 +3,7 @@ import type { Story } from "../../src/laptop";
 import { CaretSurroundings } from "../../src/page/editor/caret-surroundings";
 import { judge, neighboursOf } from "../../src/page/review/clashes";
 import { EditRun } from "../../src/page/review/edit-run";
+import { SweepReading } from "../../src/page/review/sweep-reading";
 import { Author, type Horizon } from "../../src/text";
 import { deleteEdit, fieldEdit, insertEdit } from "../../src/text/edit/edit";
 import { idRange } from "../../src/text/edit/id";
@@ -25,7 +26,15 @@ function costOf({ replica }: Reviewer, work: () => unknown): number {
     cost++;
     return epochSeconds.call(causalIndex, burst);
   };
+  const { read } = SweepReading.prototype;
+  SweepReading.prototype.read = function (...args) {
+    const before = this.rowsRead;
+    const fits = read.apply(this, args);
+    cost += this.rowsRead - before;
+    return fits;
+  };
   work();
+  SweepReading.prototype.read = read;
   replica.wereUnaware = wereUnaware;
   causalIndex.epochSeconds = epochSeconds;
   return cost;

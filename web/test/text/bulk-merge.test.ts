@@ -1,7 +1,5 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
-import { CardPreview } from "../../src/page/review/card-preview";
-import { stepsOn } from "../../src/page/review/steps";
 import {
   type Author,
   BulkMerge,
@@ -10,7 +8,6 @@ import {
   Replica,
   SECTIONS,
   type Section,
-  type SectionRange,
 } from "../../src/text";
 import { Reviewer } from "../page/support/reviewer";
 import { beginBulkMerge } from "./support/bulk";
@@ -150,7 +147,7 @@ test("changes that are joined give the same text, and those that touch a watched
   );
 });
 
-test("a page and its preview have the same cards after a bulk merge as after the same edits one by one, and keeps those that it had meanwhile", () => {
+test("a page has the same cards after a bulk merge as after the same edits one by one, and keeps those that it had meanwhile", () => {
   const edit = fc.record({
     who: fc.nat(3),
     at: fc.nat(),
@@ -186,14 +183,6 @@ test("a page and its preview have the same cards after a bulk merge as after the
 
       expect(ana.review.all("unchecked")).toEqual(shown);
       expect(ana.summary()).toEqual(oneByOne);
-      const preview = new CardPreview(ana.replica, ana.annotations);
-      const all = { section: "body", from: 0, to: ana.replica.length } as const;
-      preview.turnTo(
-        stepsOn({ stretches: (from, to) => ana.replica.stretches(from, to) }, all, () => 0),
-      );
-      while (preview.step());
-      const ends = (ranges: SectionRange[]) => ranges.map(({ from, to }) => [from, to]);
-      expect(ends(preview.between(all, "unchecked"))).toEqual(ends(ana.cards()));
       cards += oneByOne.length;
     }),
     RUNS,
@@ -239,26 +228,4 @@ test("a bulk merge leaves out a transaction whose end has not come, and says whe
   merge.addAll(pages(bens, 300).slice(0, -1).map(packBatch));
 
   expect(merge.finish()).toMatchObject({ texts: { body: "k" }, whole: 1 });
-});
-
-test("a long round offers a preview, which finds the last clash before the search does and goes when that has ended", () => {
-  const ana = new Reviewer("ana");
-  ana.splice(0, 0, `${"Votes are counted.\n".repeat(600)}Police said 12 died.`);
-  const ben = new Reviewer("ben").receive(ana).rewrite("said [12|14]");
-  ana.rewrite("said [12|13]").receive(ben);
-  const screen = { section: "body", from: ana.text.length - 30, to: ana.text.length } as const;
-
-  ana.review.step();
-  const { preview } = ana.review;
-  preview?.turnTo(
-    stepsOn({ stretches: (from, to) => ana.replica.stretches(from, to) }, screen, () => 0),
-  );
-  while (preview?.step());
-
-  const found = preview
-    ?.between(screen, "unchecked")
-    .map(({ from, to }) => ana.replica.text(from, to));
-  expect(ana.review.all("unchecked")).toEqual([]);
-  expect([found, ana.flagged().length]).toEqual([ana.flagged(), 1]);
-  expect(ana.review.preview).toBeUndefined();
 });

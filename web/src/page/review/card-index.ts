@@ -1,9 +1,11 @@
-import type { Author, ReadonlyReplica, Section } from "../../laptop";
+import type { Author, Id, IdRange, ReadonlyReplica, Section } from "../../laptop";
 import { type Card, CardSet } from "./card-set";
+import { ClashGroup } from "./clash-group";
 import type { Clash } from "./clashes";
 import { CutHints } from "./cut-hints";
 import type { Work } from "./fair-turns";
 import { CARD_STATUSES, type CardStatus, type ReviewAnnotations } from "./review-annotations";
+import { StepSet } from "./steps";
 
 /** In the order of the page. */
 export const SECTIONS_IN_ORDER = ["headline", "note", "body"] as const satisfies Section[];
@@ -20,8 +22,11 @@ export class CardIndex {
   readonly #replica: ReadonlyReplica;
   readonly #annotations: ReviewAnnotations;
   readonly #filed = new Map<Author, Map<number, Filed>>();
-  /** Authors who have had steps checked since their clashes were filed. */
-  readonly #checked = new Set<Author>();
+  readonly #groups = new Map<ClashGroup, CardSet>();
+  /** Groups in which some clash may have changed. They stay in their cards until they have been judged again. */
+  readonly #spoiled = new Set<ClashGroup>();
+  /** Steps that have been checked since their clashes were filed. */
+  #checked = new StepSet();
   /** Cards that have lost a clash, and so may have to shrink or come apart. */
   readonly #thinned = new Set<Card>();
   readonly #changed = new Set<Card>();
@@ -44,7 +49,50 @@ export class CardIndex {
     return this.sets.flatMap((set) => (set.cards.length > 0 ? set.overlapping(characters) : []));
   }
 
-  /** Replaces what was known of the part of an edit that begins with this step. */
+  groupsOn(characters: Pick<Clash, "first" | "last">): ClashGroup[] {
+    if (this.#groups.size === 0) return [];
+    return this.overlapping(characters).flatMap((card) => card.groupsOn(characters));
+  }
+
+  get clashes(): Clash[] {
+    const single = [...this.#filed.values()].flatMap((filed) => [...filed.values()]);
+    return single.map(({ clash }) => clash).concat([...this.#groups.keys()]);
+  }
+
+  get spoiled(): ReadonlySet<ClashGroup> {
+    return this.#spoiled;
+  }
+
+  add(group: ClashGroup): void {
+    const set = this.setOf(this.#replica.rangeOf(group.first, group.first)?.section, group.status);
+    this.#groups.set(group, set);
+    this.#changed.add(set.add(group));
+  }
+
+  /** Takes out a clash or a group, unless that has been done. */
+  drop(clash: Clash): void {
+    if (clash instanceof ClashGroup) {
+      const card = this.#groups.get(clash)?.remove(clash);
+      if (card) this.#thinned.add(card);
+      this.#groups.delete(clash);
+      this.#spoiled.delete(clash);
+    } else if (this.#filed.get(clash.edit.author)?.get(clash.step)?.clash === clash) {
+      this.file(clash.edit.author, clash.step, undefined);
+    }
+  }
+
+  spoil(group: ClashGroup): void {
+    if (this.#groups.has(group)) this.#spoiled.add(group);
+  }
+
+  /** Spoils the groups that speak for any of these steps, which are on this character's stretch. */
+  spoilGroupsOf(steps: IdRange, character: Id): void {
+    const set = StepSet.of([steps]);
+    for (const group of this.groupsOn({ first: character, last: character }))
+      if (group.members.overlap(set)) this.spoil(group);
+  }
+
+  /** Replaces what was known, outside groups, of the part of an edit that begins with this step. */
   file(author: Author, step: number, clash: Clash | undefined): void {
     const filed = this.#filed.get(author) ?? new Map<number, Filed>();
     this.#filed.set(author, filed);
@@ -59,8 +107,8 @@ export class CardIndex {
     } else filed.delete(step);
   }
 
-  onChecked(authors: Iterable<Author>): void {
-    for (const author of authors) this.#checked.add(author);
+  onChecked(steps: StepSet): void {
+    for (const range of steps.ranges) this.#checked.add(range);
   }
 
   /** Somebody has cut some of a card's text. */
@@ -68,14 +116,28 @@ export class CardIndex {
     this.#changed.add(card);
   }
 
-  /** Brings the cards and their hints up to date with all that it has been told. */
-  *settle(): Work {
-    for (const author of drain(this.#checked)) {
+  /** Gives clashes the statuses that new checks call for. It spoils a group whose clashes may now differ in that. */
+  *applyChecks(): Work {
+    const checked = this.#checked;
+    if (checked.isEmpty) return;
+    for (const author of new Set(checked.ranges.map(({ author }) => author))) {
       for (const { clash, set } of this.#filed.get(author)?.values() ?? []) {
         if (this.#statusOf(clash) !== set.status) this.file(author, clash.step, clash);
         yield;
       }
     }
+    for (const group of [...this.#groups.keys()]) {
+      yield;
+      const { members, met } = group;
+      if (!this.#groups.has(group) || !(members.overlap(checked) || met.overlap(checked))) continue;
+      if (this.#spoiled.has(group) || this.#statusOf(group) !== "cleared") this.spoil(group);
+      else if (group.status !== "cleared") this.#refile(group, "cleared");
+    }
+    this.#checked = new StepSet();
+  }
+
+  /** Brings the cards and their hints up to date with all that has been filed. */
+  *settle(): Work {
     for (const thinned of drain(this.#thinned)) {
       const set = this.setOf(thinned.section, thinned.status);
       // Another card may have taken it in since. There is no pause here, or a card would blink.
@@ -85,6 +147,13 @@ export class CardIndex {
     }
     for (const card of drain(this.#changed)) yield this.hints.update(card);
     yield* this.hints.findCopies();
+  }
+
+  /** Whoever has checked all of a group's steps has checked each of its clashes. */
+  #refile(group: ClashGroup, status: CardStatus): void {
+    this.drop(group);
+    group.status = status;
+    this.add(group);
   }
 
   #statusOf({ own, others }: Clash): CardStatus {

@@ -1,4 +1,5 @@
 import {
+  type Author,
   firstWhere,
   type Id,
   type IdRange,
@@ -6,9 +7,10 @@ import {
   type Section,
   type SectionRange,
 } from "../../laptop";
+import { ClashGroup } from "./clash-group";
 import type { Clash } from "./clashes";
 import type { CardStatus } from "./review-annotations";
-import { StepSet } from "./steps";
+import { joined, StepSet } from "./steps";
 
 interface Characters {
   readonly first: Id;
@@ -24,7 +26,9 @@ export class Card implements SectionRange, Characters {
   first: Id;
   last: Id;
   readonly #replica: ReadonlyReplica;
+  /** Those of its groups stay packed, since all cards together may have millions. */
   readonly #steps = new StepSet();
+  readonly #groups = new Set<ClashGroup>();
 
   constructor(
     replica: ReadonlyReplica,
@@ -47,13 +51,55 @@ export class Card implements SectionRange, Characters {
 
   /** The steps on both sides of its clashes, which a check lists. */
   get steps(): readonly IdRange[] {
-    return this.#steps.ranges;
+    if (this.#groups.size === 0) return this.#steps.ranges;
+    const packed = [...this.#groups].flatMap(({ own, others }) => [own, others]);
+    return joined(this.#steps.ranges.concat(...packed));
   }
 
-  include({ first, last }: Characters, steps: readonly IdRange[]): void {
+  /** Each author's first among `steps`, without unpacking the groups. */
+  get firstSteps(): Map<Author, number> {
+    const firsts = new Map<Author, number>();
+    const lower = (author: Author, step: number) => {
+      if (step < (firsts.get(author) ?? Infinity)) firsts.set(author, step);
+    };
+    for (const { author, from } of this.#steps.ranges) lower(author, from);
+    for (const { members, met } of this.#groups) {
+      members.forEach(lower);
+      met.forEach(lower);
+    }
+    return firsts;
+  }
+
+  /** Its groups that have some of these characters. A card may be far longer than any of them. */
+  groupsOn({ first, last }: Characters): ClashGroup[] {
+    const replica = this.#replica;
+    return [...this.#groups].filter(
+      (group) =>
+        this.clashes.has(group) &&
+        !replica.precedes(group.last, first) &&
+        !replica.precedes(last, group.first),
+    );
+  }
+
+  add(clash: Clash): void {
+    this.clashes.add(clash);
+    this.#widen(clash);
+    if (clash instanceof ClashGroup) this.#groups.add(clash);
+    else for (const range of clash.own.concat(clash.others)) this.#steps.add(range);
+  }
+
+  /** Leaves the other card with no clashes. */
+  takeIn(other: Card): void {
+    for (const clash of other.clashes) this.clashes.add(clash);
+    other.clashes.clear();
+    this.#widen(other);
+    for (const group of other.#groups) this.#groups.add(group);
+    for (const range of other.#steps.ranges) this.#steps.add(range);
+  }
+
+  #widen({ first, last }: Characters): void {
     if (this.#replica.precedes(first, this.first)) this.first = first;
     if (this.#replica.precedes(this.last, last)) this.last = last;
-    for (const range of steps) this.#steps.add(range);
   }
 }
 
@@ -93,13 +139,8 @@ export class CardSet {
     const [card = new Card(this.#replica, this.section, this.status, clash), ...rest] = this.#cards
       .slice(start, end)
       .sort((a, b) => b.clashes.size - a.clashes.size);
-    for (const other of rest) {
-      for (const each of other.clashes) card.clashes.add(each);
-      other.clashes.clear();
-      card.include(other, other.steps);
-    }
-    card.clashes.add(clash);
-    card.include(clash, clash.own.concat(clash.others));
+    for (const other of rest) card.takeIn(other);
+    card.add(clash);
     this.#cards.splice(start, end - start, card);
     return card;
   }

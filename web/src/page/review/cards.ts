@@ -1,15 +1,13 @@
 import type { ReadonlyReplica, SectionRange } from "../../laptop";
 import { CardIndex } from "./card-index";
-import { CardPreview } from "./card-preview";
 import type { Card } from "./card-set";
-import { ClashSearch } from "./clash-search";
+import { ClashSearch, type Pacing } from "./clash-search";
 import type { CutHints } from "./cut-hints";
 import { FairTurns, type Work } from "./fair-turns";
 import type { CardStatus, ReviewAnnotations } from "./review-annotations";
+import type { StorySweep } from "./story-sweep";
 
 const ANNOTATIONS_AT_ONCE = 32;
-/** A round for more new steps than this may take seconds. 150 typists make as many in a quarter of a minute. */
-const LONG_ROUND_STEPS = 10_000;
 
 /** All that has been worked out from one history. */
 interface Progress {
@@ -20,8 +18,6 @@ interface Progress {
   readonly index: CardIndex;
   readonly search: ClashSearch;
   readonly turns: FairTurns;
-  /** Only while the search is behind. */
-  preview?: CardPreview | undefined;
   round: Work | undefined;
   /** How many steps the history had when the last round began. */
   steps: number;
@@ -34,16 +30,16 @@ interface Progress {
  * The work goes in rounds, each for the steps that came since the last. A round looks around each new
  * edit for unaware ones, judges both sides afresh, and files their clashes in cards. So a key costs the
  * sentence around it, whatever has happened there before, and nothing if its author had seen everything.
+ * A round for many edits begins a sweep of the text instead, which later rounds do not wait for.
  */
 export class Cards {
   readonly #replica: ReadonlyReplica;
   readonly #annotations: ReviewAnnotations;
-  readonly #share: number | undefined;
+  readonly #pacing: Pacing;
   #progress: Progress | undefined;
 
-  /** @param share for `FairTurns` */
-  constructor(replica: ReadonlyReplica, annotations: ReviewAnnotations, share?: number) {
-    this.#share = share;
+  constructor(replica: ReadonlyReplica, annotations: ReviewAnnotations, pacing: Pacing = {}) {
+    this.#pacing = pacing;
     this.#replica = replica;
     this.#annotations = annotations;
   }
@@ -52,14 +48,33 @@ export class Cards {
     return this.#current.index.hints;
   }
 
-  /** Whether all the work of the rounds so far is done. */
+  /** Whether all the work of the rounds so far is done, except for a sweep. */
   get isBetweenRounds(): boolean {
     return this.#current.round === undefined && this.#current.turns.isIdle;
   }
 
-  /** Whether every edit and check that the replica has is accounted for. O(authors). */
-  get isFinished(): boolean {
+  /** Whether every edit and check that the replica has is accounted for, or is left to the `sweep`. O(authors). */
+  get isUpToDate(): boolean {
     return this.isBetweenRounds && this.#current.steps === this.#replica.history.steps;
+  }
+
+  /** How many steps the replica has. O(authors). */
+  get steps(): number {
+    return this.#replica.history.steps;
+  }
+
+  /** Whether it has been up to date since the replica had so many `steps`. */
+  hasSearched(steps: number): boolean {
+    return this.isUpToDate || (this.isBetweenRounds && this.#current.steps >= steps);
+  }
+
+  get isFinished(): boolean {
+    return this.isUpToDate && !this.sweep;
+  }
+
+  /** There is one only after many edits have come at once. */
+  get sweep(): StorySweep | undefined {
+    return this.#current.search.sweep;
   }
 
   /** In the order of the page. */
@@ -80,24 +95,28 @@ export class Cards {
     );
   }
 
-  /** Does a little work: about one sentence's, or one part's of a transaction. */
+  /** Does a little work: about one sentence's, or one part's of a transaction, or a paragraph's of a sweep. */
   step(): void {
+    if (this.sweep && this.isUpToDate) this.stepSweep();
+    else this.stepRound();
+  }
+
+  /** Goes on with the present round, or begins the next. */
+  stepRound(): void {
     const progress = this.#current;
     progress.round ??= this.#round(progress);
     if (progress.round.next().done) progress.round = undefined;
-    if (this.isBetweenRounds) progress.preview = undefined;
   }
 
-  /** There is one only while the search is far behind. Its user says what it is to judge, and steps it. */
-  get preview(): CardPreview | undefined {
-    return this.#current.preview;
+  /** Once the sweep is done, a round settles its cards and ends it. */
+  stepSweep(): void {
+    if (this.sweep?.isDone === false) this.sweep.step();
+    else this.stepRound();
   }
 
   *#round(progress: Progress): Work {
     const { history, index, search } = progress;
     const version = history.version();
-    if (history.steps - progress.steps > LONG_ROUND_STEPS)
-      progress.preview = new CardPreview(this.#replica, this.#annotations);
     progress.steps = history.steps;
     // Claims come before their edits, so this reads all that those of `version` have.
     for (const { length } = history.annotations; ; yield) {
@@ -115,21 +134,20 @@ export class Cards {
     const { causalIndex } = history;
     const last = this.#progress;
     if (last?.history === history && last.causalIndex !== causalIndex) {
-      const turns = new FairTurns(this.#share);
+      const turns = new FairTurns(this.#pacing.share);
       const resumed = {
         ...last,
         causalIndex,
         turns,
         round: undefined,
         steps: -1,
-        preview: undefined,
       };
       this.#progress = last.search.resume(turns) ? resumed : undefined;
     }
     if (this.#progress?.history !== history || this.#progress.restarts !== restarts) {
       const index = new CardIndex(this.#replica, this.#annotations);
-      const turns = new FairTurns(this.#share);
-      const search = new ClashSearch(this.#replica, this.#annotations, index, turns);
+      const turns = new FairTurns(this.#pacing.share);
+      const search = new ClashSearch(this.#replica, this.#annotations, index, turns, this.#pacing);
       this.#progress = {
         history,
         causalIndex,

@@ -8,15 +8,38 @@ import {
 } from "../../laptop";
 import type { CardIndex } from "./card-index";
 import type { Card } from "./card-set";
+import { ClashGroup } from "./clash-group";
 import { judge, type Neighbours, neighboursOf, REACHES } from "./clashes";
-import { EditRun } from "./edit-run";
+import { type EditRun, runsIn } from "./edit-run";
 import type { FairTurns, Work } from "./fair-turns";
 import type { ReviewAnnotations } from "./review-annotations";
 import { ShiftedLines } from "./shifted-lines";
 import { had, StepSet, stepOf } from "./steps";
+import { StorySweep } from "./story-sweep";
+import { Sweeper } from "./sweep";
 
 /** Judging so many steps, wherever they are, costs about as much as reading a long sentence to find them. */
 const FEW_STEPS = 64;
+/** An edit with more unaware neighbours than this has them judged together. */
+const MANY_NEIGHBOURS = 32;
+/** It reads so far for the ends of their sentence. */
+const CROWD_REACH = 8 * REACHES[1];
+
+/** Looking around more new spans than this costs more than a sweep of a story that has so many in all. */
+function mostLooksAmong(spans: number): number {
+  return Math.min(64 + spans / 16, 4_096);
+}
+
+/** How the work is divided, which changes no card. Tests try the extremes. */
+export interface Pacing {
+  /** For `FairTurns`. */
+  readonly share?: number;
+  /** In place of `mostLooksAmong`. */
+  readonly mostLooks?: (spans: number) => number;
+  readonly manyNeighbours?: number;
+  /** For `Sweeper`. */
+  readonly leastEra?: number;
+}
 
 /** New steps, and the last burst that they have to look at. */
 interface Look extends IdRange {
@@ -42,12 +65,17 @@ interface Round {
  * - an edit further off, whose author had not seen the sentence end between them. Whatever made that
  *   end has clashed with it already, so its card reaches the new edit's surroundings;
  * - if its sentence goes on beyond what was read, any unaware edit in the rest of that.
+ *
+ * After many new edits, it has a `StorySweep` judge them and all that any of their authors had not seen.
  */
 export class ClashSearch {
   readonly #replica: ReadonlyReplica;
   readonly #annotations: ReviewAnnotations;
   readonly #index: CardIndex;
   readonly #shifted: ShiftedLines;
+  readonly #pacing: Pacing;
+  #sweeper: Sweeper;
+  #sweep: StorySweep | undefined;
   #turns: FairTurns;
   #searched: Version = new Map();
   /** An edit need not look at later bursts, which will look at it. */
@@ -62,12 +90,20 @@ export class ClashSearch {
     annotations: ReviewAnnotations,
     index: CardIndex,
     turns: FairTurns,
+    pacing: Pacing,
   ) {
     this.#replica = replica;
     this.#annotations = annotations;
     this.#index = index;
     this.#turns = turns;
     this.#shifted = new ShiftedLines(replica);
+    this.#pacing = pacing;
+    this.#sweeper = this.#newSweeper();
+  }
+
+  /** The sweep that a round has begun, until the round after its end. Its user steps it. */
+  get sweep(): StorySweep | undefined {
+    return this.#sweep;
   }
 
   /**
@@ -79,19 +115,18 @@ export class ClashSearch {
     const { searched, frontier } = this.#whenIdle;
     const renumbered = (author: Author, step: number) => stepOf(this.#replica, author, step);
     this.#turns = turns;
+    this.#sweeper = this.#newSweeper();
+    this.#sweep = undefined;
     this.#searched = searched;
     this.#frontier = new Map(
       frontier.map(({ author, step }) => [author, renumbered(author, step)]),
     );
-    this.#lastBurst = [...searched].reduce(
-      (last, [author, count]) => Math.max(last, renumbered(author, count - 1).burst),
-      -1,
-    );
+    this.#lastBurst = this.#lastBurstOf(searched);
     this.#shifted.rewindTo(searched);
     return true;
   }
 
-  /** Files the clashes that the steps up to `version` have made or changed, but for what `FairTurns` puts off. */
+  /** Files the clashes that the steps up to `version` have made or changed, but for what `FairTurns` or a sweep puts off. */
   *advanceTo(version: Version): Work {
     const round: Round = {
       version,
@@ -101,49 +136,134 @@ export class ClashSearch {
       judged: new StepSet(),
       asked: new Map(),
     };
-    const noted = new StepSet();
-    let putOff: Look | undefined;
-    for (const span of this.#spansUpTo(version)) {
-      this.#lastBurst = Math.max(this.#lastBurst, span.last.burst);
-      const isInTurn = this.#followsAll(span.last);
-      if (
-        !isInTurn ||
-        this.#annotations.claimOn(span) ||
-        this.#annotations.isRemade(span) ||
-        this.#annotations.isBaseless(span)
-      ) {
-        const { author, from, to } = span;
-        const look = { author, from, to, lastBurst: this.#lastBurst };
-        // A flood waits as one job, since one for each of its letters would fill the memory.
-        if (putOff?.author === author && putOff.to === from) {
-          Object.assign(putOff, { ...look, from: putOff.from });
-        } else {
-          putOff = this.#turns.mustWait(author.user) ? look : undefined;
-          yield* this.#turns.take(author.user, () => this.#lookAround(look, round));
-        }
-      }
-      const transaction = this.#replica.history.transactionOf(span.author, span.from);
-      if (transaction && !noted.has(transaction)) {
-        noted.add(transaction);
-        const afresh = { ...round, judged: new StepSet() };
-        for (const range of this.#shifted.add(transaction)) yield* this.#judge(range, afresh);
-      }
-      if (span.cut) for (const card of this.#index.overlapping(span.cut)) this.#index.onCut(card);
-      yield;
-    }
+    if (this.#sweep?.isDone) this.#sweep = undefined;
+    const onShiftedLines: IdRange[][] = [];
+    for (const put of this.#shifted.putsBetween(this.#searched, version))
+      yield void onShiftedLines.push(this.#shifted.add(put));
+    const { looks, reached } = yield* this.#looksUpTo(version);
+    if (reached) yield* this.#beginSweep(version, reached, looks);
+    else yield* this.#lookAroundAll(looks, round);
+    for (const range of reached ? [] : onShiftedLines.flat()) yield* this.#judge(range, round);
     this.#searched = version;
     yield* this.#turns.endRound();
-    if (this.#turns.isIdle && version.size > 0)
+    yield* this.#index.applyChecks();
+    for (const group of this.#index.spoiled)
+      yield* this.#sweeper.judgeAgain(StepSet.of(group.own), group);
+    if (this.#turns.isIdle && !this.#sweep && version.size > 0)
       this.#whenIdle = { searched: version, frontier: [...this.#frontier.values()] };
   }
 
+  /** The new spans that may have met something. If they are too many, it stops, and says how far it had `reached`. */
+  *#looksUpTo(version: Version): Generator<void, { looks: Look[]; reached?: Version }> {
+    const { history } = this.#replica;
+    const most = (this.#pacing.mostLooks ?? mostLooksAmong)(history.spans.count);
+    const looks: Look[] = [];
+    const reached = new Map(this.#searched);
+    for (const span of this.#spansUpTo(version)) {
+      const { author, from, to } = span;
+      this.#lastBurst = Math.max(this.#lastBurst, span.last.burst);
+      if (
+        !this.#followsAll(span.last) ||
+        this.#annotations.claimOn(history.transactionOf(author, from) ?? span) ||
+        this.#annotations.isRemade(span) ||
+        this.#annotations.isBaseless(span)
+      ) {
+        if (looks.push({ author, from, to, lastBurst: this.#lastBurst }) > most)
+          return { looks, reached };
+      }
+      reached.set(author, to);
+      if (span.cut) for (const card of this.#index.overlapping(span.cut)) this.#index.onCut(card);
+      yield;
+    }
+    return { looks };
+  }
+
+  /** It is for the `looks`, the steps that were not `reached`, and all that the author of any of those had not seen. */
+  *#beginSweep(version: Version, reached: Version, looks: readonly Look[]): Work {
+    const replica = this.#replica;
+    const { history } = replica;
+    const firsts = new Map([...version.keys()].map((author) => [author, reached.get(author) ?? 0]));
+    for (const { author, from } of looks.toReversed()) firsts.set(author, from);
+    const newcomers: Step[] = [];
+    for (const [author, count] of version) {
+      const log = history.logs.of(author);
+      let step = firsts.get(author) as number;
+      // Only the steps that type or delete have stamps that show what they had seen.
+      while (step < count && !history.characterOf(author, step))
+        step = history.spans.end(log.spanOf(step));
+      if (step < count) newcomers.push(stepOf(replica, author, step));
+      firsts.set(author, Math.min(step, count));
+    }
+    const steps = StepSet.of(this.#sweep?.steps.ranges ?? []);
+    for (const [author, to] of version) {
+      let from = firsts.get(author) as number;
+      for (const newcomer of newcomers) {
+        const isUnseen = (step: number) => !had(replica, newcomer, stepOf(replica, author, step));
+        if (from > 0 && isUnseen(from - 1)) from = firstPassing(0, from, isUnseen);
+      }
+      if (from < to)
+        steps.add({ author, from: history.transactionOf(author, from)?.from ?? from, to });
+      yield;
+    }
+    const lasts = newcomers.map(({ author }) =>
+      stepOf(replica, author, history.lastTouched(author)?.step as number),
+    );
+    for (const last of lasts.sort((a, b) => a.burst - b.burst)) {
+      this.#frontier.delete(last.author);
+      this.#frontier.set(last.author, last);
+    }
+    this.#lastBurst = this.#lastBurstOf(version);
+    for (const { cards } of this.#index.sets) for (const card of cards) this.#index.onCut(card);
+    this.#sweep = new StorySweep(this.#sweeper, this.#index, steps);
+  }
+
+  #newSweeper(): Sweeper {
+    const { leastEra } = this.#pacing;
+    return new Sweeper(this.#replica, this.#annotations, this.#index, this.#shifted, leastEra);
+  }
+
+  #lastBurstOf(version: Version): number {
+    return [...version].reduce(
+      (last, [author, count]) => Math.max(last, stepOf(this.#replica, author, count - 1).burst),
+      -1,
+    );
+  }
+
+  *#lookAroundAll(looks: readonly Look[], round: Round): Work {
+    let putOff: Look | undefined;
+    for (const look of looks) {
+      const { author, from } = look;
+      // A flood waits as one job, since one for each of its letters would fill the memory.
+      if (putOff?.author === author && putOff.to === from) {
+        Object.assign(putOff, { ...look, from: putOff.from });
+      } else {
+        putOff = this.#turns.mustWait(author.user) ? look : undefined;
+        yield* this.#turns.take(author.user, () => this.#lookAround(look, round));
+      }
+    }
+  }
+
   *#lookAround(look: Look, round: Round): Work {
-    for (const run of this.#runsIn(look, round.looked, look.lastBurst)) {
-      const neighbours = neighboursOf(run);
+    for (const run of runsIn(
+      this.#replica,
+      this.#annotations,
+      look,
+      round.looked,
+      look.lastBurst,
+    )) {
+      let neighbours = neighboursOf(run);
       for (const range of neighbours.own) round.looked.add(range);
       yield;
+      if (neighbours.unaware.length > (this.#pacing.manyNeighbours ?? MANY_NEIGHBOURS)) {
+        const all = neighbours.isCut ? neighboursOf(run, CROWD_REACH) : neighbours;
+        if (!all.isCut) {
+          neighbours = all;
+          yield* this.#judgeTogether(all, round);
+        }
+      }
       for (const range of this.#affectedBy(run, neighbours, round)) {
         const { user } = range.author;
+        if (round.judged.has(range)) continue;
         if (user === run.author.user) {
           yield* this.#judge(range, round);
         } else if (!round.due.has(range)) {
@@ -154,6 +274,13 @@ export class ClashSearch {
     }
   }
 
+  *#judgeTogether(neighbours: Neighbours, { judged }: Round): Work {
+    const due = neighbours.own.concat(neighbours.unaware).filter((range) => !judged.has(range));
+    if (due.length === 0) return;
+    yield* this.#sweeper.judgeAgain(StepSet.of(due), neighbours);
+    for (const range of due) judged.add(range);
+  }
+
   #affectedBy(run: EditRun, neighbours: Neighbours, round: Round): IdRange[] {
     const { isFirst, asked } = round;
     const { own, unaware, isCut } = neighbours;
@@ -161,15 +288,17 @@ export class ClashSearch {
     const affected = unaware.length > 0 || run.ownReason || isShifted ? own.concat(unaware) : [];
     const already = asked.get(run.author) ?? new Set();
     const isNew = (card: Card) => !already.has(card) && already.add(card);
+    const isUnseen = (author: Author, step: number) =>
+      !had(this.#replica, run.last, stepOf(this.#replica, author, step));
     asked.set(run.author, already);
     // In the first round, all that has been judged was judged with every edit present.
     for (const card of isFirst ? [] : this.#index.overlapping(neighbours)) {
       for (const clash of isNew(card) ? card.clashes : [])
-        if (
-          !had(this.#replica, run.last, stepOf(this.#replica, clash.edit.author, clash.edit.step))
-        )
+        if (!(clash instanceof ClashGroup) && isUnseen(clash.edit.author, clash.edit.step))
           affected.push(clash.own[0] as IdRange);
     }
+    for (const group of isFirst ? [] : this.#index.groupsOn(neighbours))
+      if (group.members.some((author, _, to) => isUnseen(author, to - 1))) this.#index.spoil(group);
     return isCut && unaware.length > 0
       ? affected.concat(this.#unseenFurtherOff(run, unaware, round, already))
       : affected;
@@ -216,24 +345,14 @@ export class ClashSearch {
   }
 
   *#judge(range: IdRange, { judged }: Round): Work {
-    for (const run of this.#runsIn(range, judged)) {
+    for (const run of runsIn(this.#replica, this.#annotations, range, judged)) {
+      const { author, firstStep: from, nextStep: to } = run;
+      this.#index.spoilGroupsOf({ author, from, to }, run.character);
       for (const { own, clash } of judge(run, this.#shifted)) {
         this.#index.file(run.author, (own[0] as IdRange).from, clash);
         for (const each of own) judged.add(each);
       }
       yield;
-    }
-  }
-
-  /** The runs of those steps that are not `done`. The caller adds to `done` what it has dealt with. */
-  *#runsIn({ author, from, to }: IdRange, done: StepSet, lastBurst?: number): Generator<EditRun> {
-    for (
-      let step = done.firstAbsent(author, from);
-      step < to;
-      step = done.firstAbsent(author, step + 1)
-    ) {
-      if (this.#replica.history.characterOf(author, step))
-        yield new EditRun(this.#replica, this.#annotations, author, step, lastBurst);
     }
   }
 

@@ -71,8 +71,8 @@ export class CutHints {
   update(card: Card): void {
     this.#forget(card);
     if (card.clashes.size === 0 || card.status === "cleared") return;
-    const firsts = [...groupBy(card.steps, ({ author }) => author)].map(([author, [first]]) =>
-      stepOf(this.#replica, author, first?.from ?? 0),
+    const firsts = [...card.firstSteps].map(([author, step]) =>
+      stepOf(this.#replica, author, step),
     );
     // Whether every writer in the card had a step before they began.
     const isOlder = (step: Step) =>

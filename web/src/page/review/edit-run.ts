@@ -8,7 +8,7 @@ import {
   type Step,
 } from "../../laptop";
 import type { ReviewAnnotations, UnseenClaim } from "./review-annotations";
-import { had, rangesOn, stepOf } from "./steps";
+import { had, rangesOn, type StepSet, stepOf } from "./steps";
 import type { SuggestionBase } from "./suggestion-claims";
 import { type Reading, type Role, readBeyond, stretchOf, type Versions } from "./surroundings";
 import { Weave } from "./weave";
@@ -159,6 +159,24 @@ export class EditRun implements IdRange, Versions {
     if (this.isTransaction) return -0.5;
     const isUnseen = (key: number) => !had(replica, other, { ...this.last, step: key });
     return firstPassing(this.from, this.to, isUnseen) - this.from - 0.5;
+  }
+}
+
+/** The runs of those steps that are not `done`. The caller adds to `done` what it has dealt with. */
+export function* runsIn(
+  replica: ReadonlyReplica,
+  annotations: ReviewAnnotations,
+  { author, from, to }: IdRange,
+  done: StepSet,
+  lastBurst?: number,
+): Generator<EditRun> {
+  for (
+    let step = done.firstAbsent(author, from);
+    step < to;
+    step = done.firstAbsent(author, step + 1)
+  ) {
+    if (replica.history.characterOf(author, step))
+      yield new EditRun(replica, annotations, author, step, lastBurst);
   }
 }
 

@@ -23,6 +23,7 @@ export const LINE_BREAK = new RegExp(`[${BREAKS}]`);
 const POSSIBLE_END = new RegExp(`[${BREAKS}]|([${STOPS}]+)([${CLOSERS}]*)`, "g");
 const WIDE_STOP = new RegExp(`[${WIDE_STOPS}]`);
 const MAY_END = new RegExp(`[${BREAKS}${STOPS}]`);
+const CLOSER = new RegExp(`[${CLOSERS}]`);
 const NOT_SPACE = /[^\s\u0085]/g;
 const SPACE = /[\s\u0085]/;
 
@@ -41,6 +42,21 @@ const CAPITALISED = /(?:^|\P{L})(?:Ark|Del|Ill|Ind|La|Mass|Miss|Mo|Ore|Pa|Tex|Wa
 const BEFORE_FIGURES = new Set(["no", "nos", "art", "fig", "mar", "apr", "jun", "jul"]);
 /** The rule looks no further back than this from a stop. */
 export const LOOK_BEHIND = 16;
+
+/** What a UTF-16 unit is to the rule. A break is a space too. */
+export const Unit = { OTHER: 1, CLOSER: 2, STOP: 3, BREAK: 4, SPACE: 5 } as const;
+const kinds = new Uint8Array(1 << 16);
+
+export function kindOf(unit: number): number {
+  if (kinds[unit] === 0) {
+    const text = String.fromCharCode(unit);
+    if (LINE_BREAK.test(text)) kinds[unit] = Unit.BREAK;
+    else if (MAY_END.test(text)) kinds[unit] = Unit.STOP;
+    else if (SPACE.test(text)) kinds[unit] = Unit.SPACE;
+    else kinds[unit] = CLOSER.test(text) ? Unit.CLOSER : Unit.OTHER;
+  }
+  return kinds[unit] as number;
+}
 
 /** The sentences of `text`, without the spaces around them. O(its length). */
 export function sentencesOf(text: string): Range[] {
@@ -91,7 +107,8 @@ export function hasFirmEnd(text: string): boolean {
   return false;
 }
 
-function endsSentence(text: string, at: number, stops: string, closers: string): boolean {
+/** Whether the `stops` at `at`, with the `closers` after them, end a sentence. It reads on to the first unit that is no space. */
+export function endsSentence(text: string, at: number, stops: string, closers: string): boolean {
   const end = at + stops.length + closers.length;
   // In 「行く。」と言った, the sentence goes on after the quotation.
   if (WIDE_STOP.test(stops)) return closers === "" || !/[\u3041-\u3096，、]/.test(text.charAt(end));

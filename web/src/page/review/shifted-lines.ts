@@ -20,16 +20,35 @@ interface Shift {
 export class ShiftedLines {
   readonly #replica: ReadonlyReplica;
   readonly #shifts: Shift[] = [];
+  /** How many of the edits that are not text hold no new PUT. */
+  #editsRead = 0;
 
   constructor(replica: ReadonlyReplica) {
     this.#replica = replica;
   }
 
-  /** Takes note of a transaction, and returns the unaware steps on the rows that it shifted. */
+  get isEmpty(): boolean {
+    return this.#shifts.length === 0;
+  }
+
+  /** The PUTs that `version` has and `known` lacks, in the order of their arrival. */
+  putsBetween(known: Version, version: Version): IdRange[] {
+    const { history } = this.#replica;
+    const unread = history.nonTextEdits.slice(this.#editsRead);
+    const isIn = ({ author, number }: Id, within: Version) => number < (within.get(author) ?? 0);
+    const end = unread.findIndex((edit) => !isIn(edit, version));
+    this.#editsRead += end < 0 ? unread.length : end;
+    return unread.flatMap((edit) => {
+      if (edit.kind !== "field" || edit.name !== PUT_FIELD) return [];
+      if (isIn(edit, known) || !isIn(edit, version)) return [];
+      const transaction = history.transactionOf(edit.author, edit.number);
+      return transaction?.from === edit.number ? transaction : [];
+    });
+  }
+
+  /** Takes note of a PUT, and returns the unaware steps on the rows that it shifted. */
   add({ author, from, to }: IdRange): IdRange[] {
     const replica = this.#replica;
-    const [opening] = replica.history.editsOf(author, from, from + 1);
-    if (opening?.kind !== "field" || opening.name !== PUT_FIELD) return [];
     const put = stepOf(replica, author, to - 1);
     const breaks = this.#lineBreaksOf({ author, from, to });
     const total = breaks.reduce((sum, { change }) => sum + change, 0);
@@ -53,6 +72,7 @@ export class ShiftedLines {
   rewindTo(version: Version): void {
     const kept = this.#shifts.filter(({ put }) => put.step < (version.get(put.author) ?? 0));
     this.#shifts.splice(0, Infinity, ...kept);
+    this.#editsRead = 0;
   }
 
   /** A step of each PUT that shifted the row of an edit's character, unaware of that edit. */

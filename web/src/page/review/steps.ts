@@ -64,10 +64,7 @@ export function stepsOn(
 
 /** The same steps in as few ranges as can hold them, with each author's together and in order. */
 export function joined(ranges: Iterable<IdRange>): IdRange[] {
-  const set = new StepSet();
-  // In rising order, each is added at the end.
-  for (const range of [...ranges].sort((a, b) => a.from - b.from)) set.add(range);
-  return set.ranges;
+  return StepSet.of(ranges).ranges;
 }
 
 export function groupBy<K, T>(items: Iterable<T>, keyOf: (item: T) => K): Map<K, T[]> {
@@ -82,8 +79,19 @@ export function groupBy<K, T>(items: Iterable<T>, keyOf: (item: T) => K): Map<K,
 
 /** Some steps, kept as ranges. A look-up is O(log ranges). */
 export class StepSet {
+  static of(ranges: Iterable<IdRange>): StepSet {
+    const set = new StepSet();
+    // In rising order, each is added at the end.
+    for (const range of [...ranges].sort((a, b) => a.from - b.from)) set.add(range);
+    return set;
+  }
+
   /** For each author, the start and then the end of each range, in rising order. */
   readonly #ends = new Map<Author, number[]>();
+
+  get isEmpty(): boolean {
+    return this.#ends.size === 0;
+  }
 
   get ranges(): IdRange[] {
     return [...this.#ends].flatMap(([author, ends]) =>
@@ -106,6 +114,13 @@ export class StepSet {
     const ends = this.#ends.get(author) ?? [];
     const index = firstWhere(ends, (end) => end > step);
     return index % 2 ? (ends[index] as number) : step;
+  }
+
+  /** Whether it has any of these steps. */
+  overlaps({ author, from, to }: IdRange): boolean {
+    const ends = this.#ends.get(author) ?? [];
+    const index = firstWhere(ends, (end) => end > from);
+    return index % 2 === 1 || (ends[index] ?? to) < to;
   }
 
   has({ author, from, to }: IdRange): boolean {

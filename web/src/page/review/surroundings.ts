@@ -8,7 +8,7 @@ import { hasFirmEnd, LOOK_BEHIND } from "./sentences";
 export type Role = "absent" | "steady" | "varying" | "edited";
 
 /** Each step on a varying stretch uses up this much of a reach, so a crowded spot costs no more than others. */
-const STEP_COST = 8;
+export const STEP_COST = 8;
 
 /** Some versions of a text that are to be compared. */
 export interface Versions extends Horizon {

@@ -1,6 +1,7 @@
 import { button, element, fill, say } from "../element";
 import { count, figure } from "../format";
 import type { Card } from "../review/card-set";
+import type { PassageReview } from "../review/passage-review";
 import type { OpenCard, Review } from "../review/review";
 import type { Range } from "./excerpt";
 import { confirmation } from "./warning";
@@ -10,11 +11,16 @@ const MAX_LISTED = 3;
 const CAME_LATER = "A card that has opened since: the words below may lack a colleague’s change";
 /** Stands among the cards' keys for those that the review has not had time to find. */
 const UNFINISHED = "unfinished";
+const LOOKING_HERE =
+  "The review is still looking at these words. They can go once it has finished.";
+const LOOKING_ELSEWHERE = "The review has finished these words, and is still looking elsewhere.";
 
 /**
  * The sign-off's warning of every card that no editor has checked (promise 27). Cards that open while
  * the dialog is up join it. None of the first ones leaves it, since the words to be sent stay as they
  * were, whatever is mended meanwhile.
+ *
+ * It cannot be confirmed until those words have been reviewed. If the rest of the story has not, it says so.
  */
 export class CardWarning {
   readonly #title = element("strong");
@@ -23,6 +29,7 @@ export class CardWarning {
   readonly #box = this.#confirmation.querySelector("input") as HTMLInputElement;
   readonly element: HTMLElement;
   readonly #review: Review;
+  readonly #wordsReview: PassageReview;
   readonly #rangeNow: () => Range;
   readonly #atFirst: readonly OpenCard[];
   #shown: OpenCard[] = [];
@@ -33,6 +40,7 @@ export class CardWarning {
   constructor(review: Review, rangeNow: () => Range, onReview: (card: Card | undefined) => void) {
     this.#review = review;
     this.#rangeNow = rangeNow;
+    this.#wordsReview = review.reviewOf(rangeNow);
     this.#isFinished = review.isFinished;
     this.#atFirst = review.openCards(rangeNow()).map((card) => {
       const quote = card.describe();
@@ -57,15 +65,22 @@ export class CardWarning {
     return this.#keys.length > 0;
   }
 
+  get areWordsReviewed(): boolean {
+    return this.#wordsReview.isDone;
+  }
+
   refresh(): void {
+    this.#review.hurry(this.#wordsReview);
     this.#isFinished ||= this.#review.isFinished;
+    this.#box.disabled = !this.areWordsReviewed;
     const known = new Set(this.#atFirst.map(({ key }) => key));
     const later = this.#review.openCards(this.#rangeNow()).filter(({ key }) => !known.has(key));
     this.#shown = this.#atFirst.concat(
       later.map((card) => (card.place ? { ...card, describe: () => CAME_LATER } : card)),
     );
     const found = `${count(this.#shown.length, "card")} not checked by an editor.`;
-    say(this.#title, this.#isFinished ? found : `The review is still looking. So far, ${found}`);
+    const state = this.areWordsReviewed ? LOOKING_ELSEWHERE : LOOKING_HERE;
+    say(this.#title, this.#isFinished ? found : `${state} So far, ${found}`);
     const inWords = this.#shown.filter(({ isInWords }) => isInWords);
     const elsewhere = this.#shown.filter(({ isInWords }) => !isInWords);
     fill(this.#lists, ...listOf("In these words", inWords), ...listOf("Elsewhere", elsewhere));
@@ -75,7 +90,7 @@ export class CardWarning {
   isConfirmed(): boolean {
     this.#isFinished = this.#review.finish();
     this.refresh();
-    if (this.#keys.every((key) => this.#confirmed.has(key))) return true;
+    if (this.areWordsReviewed && this.#keys.every((key) => this.#confirmed.has(key))) return true;
     this.#box.checked = false;
     return false;
   }

@@ -169,6 +169,10 @@ export class TextToApprove {
     return isConfirmed;
   }
 
+  get areWordsReviewed(): boolean {
+    return this.#cardWarning?.areWordsReviewed ?? false;
+  }
+
   words(): Promise<Words> {
     if (!this.#choice) throw new Error("the form lets nothing be sent before a choice");
     return this.#versionedText.words(this.#choice.from, this.#choice.to);

@@ -98,6 +98,21 @@ export class Concurrency {
     return false;
   }
 
+  /** The burst has seen all of each burst whose `following` is below this. That answers most questions at once. */
+  seenBelow(burst: number): number {
+    if (burst === NO_BURST) return 0;
+    while (this.#worked <= burst) this.#workOut(this.#worked);
+    const earliest = intAt(this.#spots, this.#get(burst, UNSEEN) + EARLIEST);
+    return Math.min(earliest, this.#get(burst, HORIZON));
+  }
+
+  /** The same author's next burst or, if none is known, a number above all bursts. */
+  following(burst: number): number {
+    const isKnown = burst !== NO_BURST && burst < this.#worked;
+    const following = isKnown ? this.#get(burst, FOLLOWING) : NO_BURST;
+    return following === NO_BURST ? NO_BURST_YET : following;
+  }
+
   get #worked(): number {
     return this.#bursts.length / SIZE;
   }

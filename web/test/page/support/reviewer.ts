@@ -2,6 +2,7 @@ import { deepStrictEqual } from "node:assert";
 import type { UnseenReason } from "../../../src/laptop/review-codec";
 import type { Card } from "../../../src/page/review/card-set";
 import { Cards } from "../../../src/page/review/cards";
+import type { Pacing } from "../../../src/page/review/clash-search";
 import {
   CARD_STATUSES,
   type CardStatus,
@@ -23,7 +24,7 @@ export class Reviewer {
   readonly #named: Map<Author, number> | undefined;
 
   /** @param reach 0 gives the stamps of a Java laptop */
-  constructor(user: string, reach = 400, nonce = "0000000000000001", share?: number) {
+  constructor(user: string, reach = 400, nonce = "0000000000000001", pacing?: Pacing) {
     const replica = new Replica(reach);
     const privileged = Author.of(user, "00000000000000ff");
     this.replica = replica;
@@ -37,7 +38,7 @@ export class Reviewer {
         void replica.annotate(isPrivileged ? privileged : this.author, isPrivileged, body),
       count: (author) => replica.history.count(author),
     });
-    this.review = new Cards(replica, this.annotations, share);
+    this.review = new Cards(replica, this.annotations, pacing);
   }
 
   get text(): string {
@@ -126,10 +127,7 @@ export class Reviewer {
 
   /** Every card, with all that another replica must agree on. */
   summary(): string[] {
-    return CARD_STATUSES.flatMap((status) => this.cards(status)).map((card) => {
-      const steps = card.steps.map(({ author, from, to }) => `${author.user} ${from}-${to}`);
-      return `${card.status} ${card.from}-${card.to}: ${steps.sort().join(", ")}`;
-    });
+    return CARD_STATUSES.flatMap((status) => this.cards(status)).map(spelled);
   }
 
   check(asEditor: boolean, cards = this.cards().concat(this.cards("checked"))): this {
@@ -161,6 +159,11 @@ export class Reviewer {
       this.text,
     );
   }
+}
+
+export function spelled(card: Pick<Card, "status" | "from" | "to" | "steps">): string {
+  const steps = card.steps.map(({ author, from, to }) => `${author.user} ${from}-${to}`);
+  return `${card.status} ${card.from}-${card.to}: ${steps.sort().join(", ")}`;
 }
 
 /** Somebody who opens the story once all have everything. All must then have the same cards. */

@@ -1,0 +1,394 @@
+import { type Author, StretchTable } from "../../laptop";
+import {
+  type Awareness,
+  type AwarenessTable,
+  ENTRY_SIZE,
+  FUTURE_FROM,
+  FUTURE_TO,
+  PAST_TO,
+  UNAWARE_FROM,
+  UNAWARE_TO,
+} from "./awareness";
+import type { EditRun } from "./edit-run";
+import { hasFirmEnd, kindOf, LOOK_BEHIND, Unit } from "./sentences";
+import { STEP_COST } from "./surroundings";
+
+/** `EditRun`'s times, doubled so that they are integers. A key's time is even, and an unaware step's is odd. */
+export const PAST = -2;
+export const FUTURE = 1 << 20;
+const UNAWARE_OF_ALL = -1;
+/** In place of a time, for a touch whose steps have several. */
+const MIXED = -4;
+
+/** A reading holds this many fragments on each side of its first. */
+const SIDE = 8_192;
+const MAX_SIZE = 64;
+const BLOCK = 1 << StretchTable.BLOCK_BITS;
+const NO_ENTRIES = new Int32Array(0);
+
+// What a row has that may end a sentence.
+const NO_END = 1;
+const HAS_STOP = 2;
+const HAS_BREAK = 3;
+
+/** The steps of an `EditRun` that claims nothing, and the run itself for the few times that tables do not give. */
+export interface PlainRun {
+  readonly author: Author;
+  readonly log: number;
+  readonly from: number;
+  readonly to: number;
+  readonly isTransaction: boolean;
+  /** As in a `StretchTable`, for the run's first burst and for its last. If either is not at hand, one that proves nothing. */
+  readonly seenBelow: number;
+  readonly following: number;
+  timeOf(touch: number, step: number): ReturnType<EditRun["timeOf"]>;
+}
+
+/**
+ * What `EditRun.read` and `weave` give, but from a `StretchTable` and into arrays that are used again. So a
+ * stretch costs a few comparisons and no object. A fragment is a whole row or, if times differ along that, one character.
+ */
+export class SweepReading {
+  /** The fragments are those from `start` up to `end`. */
+  start = SIDE;
+  end = SIDE;
+  readonly row = new Int32Array(2 * SIDE);
+  /** Offsets in the table's units. */
+  readonly from = new Int32Array(2 * SIDE);
+  readonly to = new Int32Array(2 * SIDE);
+  /** When it was typed. */
+  readonly born = new Int32Array(2 * SIDE);
+  /** When it was first deleted, and the same without the unaware deletes. */
+  readonly died = new Int32Array(2 * SIDE);
+  readonly diedOnScreen = new Int32Array(2 * SIDE);
+  /** When the run itself typed or deleted it, or `FUTURE`. */
+  readonly edited = new Int32Array(2 * SIDE);
+  /** The earliest time of an unaware step on it, or `FUTURE`. */
+  readonly met = new Int32Array(2 * SIDE);
+  /** The fragments that have a stop or a break, from `endersStart` up to `endersEnd`. */
+  readonly enders = new Int32Array(2 * SIDE);
+  endersStart = SIDE;
+  endersEnd = SIDE;
+  /** The fragments of the run's own row are those from `SIDE` up to this one. */
+  readonly ownStart = SIDE;
+  ownEnd = SIDE;
+  isCut = false;
+  hasUnaware = false;
+  /** How many rows have been looked at since the table was opened. */
+  rowsRead = 0;
+
+  readonly #table: StretchTable;
+  readonly #ends = new Uint8Array(StretchTable.ROWS);
+  /** For the touches that `#addTouched` has seen in this reading, their time or `MIXED`. */
+  readonly #times = new Int32Array(StretchTable.TOUCHES);
+  /** After `#addPlainRows`, what is left of the reach, and how many of the last rows that it added were steady. */
+  #plainRoom = 0;
+  #plainSteady = 0;
+  #awareness: Awareness | undefined;
+  #run: PlainRun | undefined;
+  #known: AwarenessTable | undefined;
+  #entries: Int32Array = NO_ENTRIES;
+
+  constructor(table: StretchTable) {
+    this.#table = table;
+  }
+
+  /** The table has been opened afresh, or closed. */
+  reset(awareness: Awareness | undefined): void {
+    this.#awareness = awareness;
+    this.#run = this.#known = undefined;
+    this.#ends.fill(0);
+    this.rowsRead = 0;
+  }
+
+  /** Reads around one of a run's rows. False if that does not fit the table. */
+  read(run: PlainRun, row: number, reach: number): boolean {
+    this.#run = run;
+    const first = run.isTransaction ? run.to - 1 : run.from;
+    this.#known = this.#awareness?.tableOf(run.author, first, run.to - 1);
+    this.#entries = this.#known?.entries ?? NO_ENTRIES;
+    this.start = this.end = this.endersStart = this.endersEnd = SIDE;
+    this.isCut = this.hasUnaware = false;
+    this.#addTouched(row, 1);
+    this.ownEnd = this.end;
+    return this.#readBeyond(row, -1, reach) && this.#readBeyond(row, 1, reach);
+  }
+
+  /** For a touch on a row that has been read, and that has several. */
+  timeOf(touch: number, step: number): number {
+    const time = this.#times[touch] as number;
+    return time === MIXED ? this.#timeOfAll(touch, step, step) : time;
+  }
+
+  /** The twin of `readBeyond`. */
+  #readBeyond(origin: number, way: 1 | -1, reach: number): boolean {
+    const table = this.#table;
+    const { offset, size, touches, firstTouch, lowest } = table;
+    const { following, seenBelow } = this.#run as PlainRun;
+    let room = reach;
+    let skipped = 0;
+    /** How many fragments in a row have been steady, and how many units they have since the last with a stop. */
+    let steady = 0;
+    let sinceStop = Infinity;
+    let row = origin + way;
+    for (; room > 0; row += way) {
+      if (this.#known && sinceStop >= 2 * LOOK_BEHIND) {
+        const added = this.#addPlainRows(row, way, room);
+        steady = this.#plainSteady < added ? this.#plainSteady : steady + added;
+        room = this.#plainRoom;
+        row += way * added;
+        if (room <= 0) break;
+      }
+      if (row === table.end || row < table.start) {
+        const outcome = way > 0 ? table.append() : table.prepend();
+        if (outcome === "no more") break;
+        if (outcome === "full") return this.#giveUp(Math.abs(row - origin) - skipped);
+      }
+      if ((row & (BLOCK - 1)) === (way > 0 ? 0 : BLOCK - 1)) {
+        const far = row + way * (BLOCK - 1);
+        const block = row >> StretchTable.BLOCK_BITS;
+        const isAbsent =
+          (table.leastSeenBelow[block] as number) > following ||
+          (table.mostFollowing[block] as number) < seenBelow;
+        if (isAbsent && table.start <= far && far < table.end) {
+          row = far;
+          skipped += BLOCK;
+          continue;
+        }
+      }
+      const count = size[row] as number;
+      const touch = firstTouch[row] as number;
+      const low = lowest[touch] as number;
+      const time = touches[row] === 1 ? this.#timeOfAll(touch, low, low + count - 1) : MIXED;
+      if (time === FUTURE) continue;
+      if (way > 0 ? this.end > 2 * SIDE - MAX_SIZE : this.start < MAX_SIZE)
+        return this.#giveUp(Math.abs(row - origin) - skipped);
+      let cost: number;
+      if (time === PAST || time === UNAWARE_OF_ALL) {
+        const at = this.#add(row, offset[row] as number, offset[row + 1] as number, way);
+        this.born[at] = time;
+        this.died[at] = this.diedOnScreen[at] = this.edited[at] = FUTURE;
+        this.met[at] = time === PAST ? FUTURE : time;
+        if (time !== PAST) this.hasUnaware = true;
+        cost = time === PAST ? count : count + STEP_COST;
+      } else {
+        cost = this.#addTouched(row, way);
+        if (cost < 0) continue;
+      }
+      room -= cost;
+      if (cost !== count) {
+        steady = 0;
+        sinceStop = Infinity;
+        continue;
+      }
+      steady++;
+      const ends = this.#ends[row];
+      if (ends === HAS_BREAK) break;
+      if (ends === HAS_STOP || sinceStop < 2 * LOOK_BEHIND) {
+        if (hasFirmEnd(this.#steadyText(steady, way))) break;
+        const units = (offset[row + 1] as number) - (offset[row] as number);
+        sinceStop = ends === HAS_STOP ? 0 : sinceStop + units;
+      }
+    }
+    this.rowsRead += Math.abs(row - origin) - skipped;
+    if (room <= 0) this.isCut = true;
+    return true;
+  }
+
+  /**
+   * Does the same for rows that are not deleted, end no sentence, and are wholly past or wholly unaware by the run's
+   * `AwarenessTable`. After backlogs most are, and the two kinds alternate at random, so this has no branch on which it is.
+   * Returns how many it has added.
+   */
+  #addPlainRows(first: number, way: 1 | -1, reach: number): number {
+    const { offset, size, touches, firstTouch, lowest, log, start, end } = this.#table;
+    const { row: rows, from, to, born, died, diedOnScreen, edited, met } = this;
+    const ends = this.#ends;
+    const entries = this.#entries;
+    const free = way > 0 ? 2 * SIDE - MAX_SIZE - this.end : this.start - MAX_SIZE;
+    const most = Math.min(free, way > 0 ? end - first : first + 1 - start);
+    let at = way > 0 ? this.end : this.start - 1;
+    let room = reach;
+    let steady = 0;
+    let anyUnaware = 0;
+    let added = 0;
+    for (let row = first; added < most && room > 0; row += way, at += way, added++) {
+      const touch = firstTouch[row] as number;
+      const entry = (log[touch] as number) * ENTRY_SIZE;
+      if (touches[row] !== 1 || ends[row] !== NO_END || entry >= entries.length) break;
+      const count = size[row] as number;
+      const low = lowest[touch] as number;
+      const high = low + count - 1;
+      // Each of these is -1 or 0.
+      const isPast = (high - (entries[entry + PAST_TO] as number)) >> 31;
+      const isUnaware =
+        ((high - (entries[entry + UNAWARE_TO] as number)) &
+          ~(low - (entries[entry + UNAWARE_FROM] as number))) >>
+        31;
+      if ((isPast | isUnaware) === 0) break;
+      rows[at] = row;
+      from[at] = offset[row] as number;
+      to[at] = offset[row + 1] as number;
+      born[at] = (PAST & isPast) | (UNAWARE_OF_ALL & isUnaware);
+      met[at] = (FUTURE & isPast) | (UNAWARE_OF_ALL & isUnaware);
+      died[at] = diedOnScreen[at] = edited[at] = FUTURE;
+      room -= count + (STEP_COST & isUnaware);
+      steady = (steady + 1) & isPast;
+      anyUnaware |= isUnaware;
+    }
+    if (way > 0) this.end += added;
+    else this.start -= added;
+    if (anyUnaware) this.hasUnaware = true;
+    this.#plainRoom = room;
+    this.#plainSteady = steady;
+    return added;
+  }
+
+  #giveUp(rows: number): false {
+    this.rowsRead += rows;
+    return false;
+  }
+
+  /** The text of the outermost fragment, and a little of the others among the outermost `count`. */
+  #steadyText(count: number, way: 1 | -1): string {
+    const outermost = way > 0 ? this.end - 1 : this.start;
+    const textOf = (at: number): string =>
+      Reflect.apply(
+        String.fromCharCode,
+        undefined,
+        this.#table.units.subarray(this.from[at], this.to[at]),
+      );
+    let inner = "";
+    for (let back = 1; back < count && inner.length < 2 * LOOK_BEHIND; back++)
+      inner = way > 0 ? textOf(outermost - back) + inner : inner + textOf(outermost + back);
+    return way > 0
+      ? inner.slice(-2 * LOOK_BEHIND) + textOf(outermost)
+      : textOf(outermost) + inner.slice(0, 2 * LOOK_BEHIND);
+  }
+
+  /** Adds any row, as `EditRun.roleOf` sees it. Returns how much of a reach it takes, or -1 if it is absent. */
+  #addTouched(row: number, way: 1 | -1): number {
+    const table = this.#table;
+    const count = table.size[row] as number;
+    const first = table.firstTouch[row] as number;
+    const touches = table.touches[row] as number;
+    let isUniform = true;
+    let isEdited = false;
+    let isVarying = false;
+    let isSteady = true;
+    for (let touch = first; touch < first + touches; touch++) {
+      const low = table.lowest[touch] as number;
+      const time = this.#timeOfAll(touch, low, low + count - 1);
+      this.#times[touch] = time;
+      if (time === MIXED) {
+        isUniform = false;
+        const run = this.#run as PlainRun;
+        const high = low + count - 1;
+        if (table.log[touch] === run.log && [low, high].some((it) => run.from <= it && it < run.to))
+          isEdited = true;
+      } else if (isOwn(time)) isEdited = true;
+      if (time & 1) isVarying = true;
+      if (time !== (touch === first ? PAST : FUTURE)) isSteady = false;
+    }
+    if (isUniform && !isEdited && !isVarying && !isSteady) return -1;
+    if (isUniform) {
+      const at = this.#add(row, table.offset[row] as number, table.offset[row + 1] as number, way);
+      this.#label(at, row, 0);
+    } else {
+      for (let done = 0; done < count; done++) {
+        const index = way > 0 ? done : count - 1 - done;
+        const at = this.#add(row, table.offsetOf(row, index), table.offsetOf(row, index + 1), way);
+        this.#label(at, row, index);
+      }
+    }
+    if (isEdited) return 0;
+    return isUniform && isSteady ? count : count + STEP_COST * touches;
+  }
+
+  #label(at: number, row: number, index: number): void {
+    const table = this.#table;
+    const first = table.firstTouch[row] as number;
+    let died = FUTURE;
+    let diedOnScreen = FUTURE;
+    let edited = FUTURE;
+    let met = FUTURE;
+    for (let touch = first; touch < first + (table.touches[row] as number); touch++) {
+      const time = this.timeOf(touch, table.stepOn(row, touch, index));
+      if (time & 1) met = Math.min(met, time);
+      else if (isOwn(time)) edited = time;
+      if (touch === first) this.born[at] = time;
+      else {
+        died = Math.min(died, time);
+        if (!(time & 1)) diedOnScreen = Math.min(diedOnScreen, time);
+      }
+    }
+    this.died[at] = died;
+    this.diedOnScreen[at] = diedOnScreen;
+    this.edited[at] = edited;
+    this.met[at] = met;
+    if (met !== FUTURE) this.hasUnaware = true;
+  }
+
+  #add(row: number, from: number, to: number, way: 1 | -1): number {
+    const at = way > 0 ? this.end++ : --this.start;
+    this.row[at] = row;
+    this.from[at] = from;
+    this.to[at] = to;
+    if ((this.#ends[row] || this.#findEnds(row)) !== NO_END)
+      this.enders[way > 0 ? this.endersEnd++ : --this.endersStart] = at;
+    return at;
+  }
+
+  #findEnds(row: number): number {
+    const { offset, units } = this.#table;
+    let ends = NO_END;
+    for (let at = offset[row] as number; at < (offset[row + 1] as number); at++) {
+      const kind = kindOf(units[at] as number);
+      if (kind === Unit.BREAK) ends = HAS_BREAK;
+      else if (kind === Unit.STOP && ends === NO_END) ends = HAS_STOP;
+    }
+    this.#ends[row] = ends;
+    return ends;
+  }
+
+  /** The time of a touch's steps from `low` to `high`, or `MIXED` if that is not known at once to be one. */
+  #timeOfAll(touch: number, low: number, high: number): number {
+    const log = this.#table.log[touch] as number;
+    const entries = this.#entries;
+    const at = log * ENTRY_SIZE;
+    if (at < entries.length) {
+      if (high < (entries[at + PAST_TO] as number)) return PAST;
+      if (high < (entries[at + UNAWARE_TO] as number)) {
+        if (low >= (entries[at + UNAWARE_FROM] as number)) return UNAWARE_OF_ALL;
+      } else if (low >= (entries[at + FUTURE_FROM] as number)) {
+        if (high < (entries[at + FUTURE_TO] as number)) return FUTURE;
+      }
+    }
+    return this.#askedOfAll(touch, low, high);
+  }
+
+  #askedOfAll(touch: number, low: number, high: number): number {
+    const table = this.#table;
+    const run = this.#run as PlainRun;
+    if ((table.seenBelow[touch] as number) > run.following) return FUTURE;
+    if ((table.following[touch] as number) < run.seenBelow) return PAST;
+    const time = this.#asked(touch, high);
+    return time === PAST || low === high || this.#asked(touch, low) === time ? time : MIXED;
+  }
+
+  #asked(touch: number, step: number): number {
+    const run = this.#run as PlainRun;
+    const log = this.#table.log[touch] as number;
+    if (log === run.log) {
+      if (step < run.from) return PAST;
+      if (step >= run.to) return FUTURE;
+      return run.isTransaction ? 0 : 2 * (step - run.from);
+    }
+    if (this.#known) this.#awareness?.onMiss(this.#known, log);
+    return Math.max(PAST, Math.min(2 * run.timeOf(touch, step), FUTURE)) | 0;
+  }
+}
+
+function isOwn(time: number): boolean {
+  return time >= 0 && time < FUTURE && (time & 1) === 0;
+}

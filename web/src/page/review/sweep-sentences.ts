@@ -1,0 +1,184 @@
+import type { StretchTable } from "../../laptop";
+import { endsSentence, kindOf, LOOK_BEHIND, Unit } from "./sentences";
+import type { SweepReading } from "./sweep-reading";
+
+/**
+ * The twin of `changedBy` for a `SweepReading`. It builds no version's text. It visits only the stops and
+ * breaks, and asks `endsSentence` about the few units around each, so a long sentence costs no more than a short one.
+ */
+export class SweepSentences {
+  /** After `findChanged`, the least range that holds every changed sentence. With none, `from` is above `to`. */
+  from = 0;
+  to = 0;
+  readonly #units: Uint16Array;
+  readonly #reading: SweepReading;
+  /** The start and the end of each sentence. */
+  readonly #after: number[] = [];
+  readonly #before: number[] = [];
+  readonly #context: number[] = [];
+
+  // The version that is being read. The fragments from `#undoneStart` up to `#undoneEnd` lack the edit.
+  #isMerged = false;
+  #now = 0;
+  #undoneStart = 0;
+  #undoneEnd = 0;
+
+  // A unit of that version, and the fragment that holds it.
+  #fragment = 0;
+  #at = 0;
+
+  constructor(table: StretchTable, reading: SweepReading) {
+    this.#units = table.units;
+    this.#reading = reading;
+  }
+
+  /** For the part of the edit at the time `now` that has the fragments from `start` up to `end`. */
+  findChanged(now: number, start: number, end: number): void {
+    this.from = this.#units.length;
+    this.to = 0;
+    this.#now = now;
+    this.#compare(false, start, end);
+    this.#compare(true, start, end);
+  }
+
+  #compare(isMerged: boolean, start: number, end: number): void {
+    const [after, before] = [this.#after, this.#before];
+    const partFrom = this.#reading.from[start] as number;
+    const partTo = this.#reading.to[end - 1] as number;
+    this.#isMerged = isMerged;
+    this.#undoneStart = this.#undoneEnd = start;
+    const afterEnd = this.#list(after);
+    this.#undoneEnd = end;
+    const beforeEnd = this.#list(before);
+    for (let a = 0, b = 0; a < afterEnd || b < beforeEnd; ) {
+      const isAfter =
+        b === beforeEnd || (a < afterEnd && (after[a] as number) <= (before[b] as number));
+      const from = (isAfter ? after[a] : before[b]) as number;
+      const to = (isAfter ? after[a + 1] : before[b + 1]) as number;
+      const isInBoth = isAfter && b < beforeEnd && before[b] === from && before[b + 1] === to;
+      if (isAfter) a += 2;
+      if (!isAfter || isInBoth) b += 2;
+      if (isInBoth && (to <= partFrom || partTo <= from)) continue;
+      this.from = Math.min(this.from, from);
+      this.to = Math.max(this.to, to);
+    }
+  }
+
+  /** The twin of `sentencesOf`. Returns how much of `ends` it has filled. */
+  #list(ends: number[]): number {
+    const reading = this.#reading;
+    let count = 0;
+    let startFragment = reading.start;
+    let start = reading.from[startFragment] as number;
+    let readTo = start;
+    for (let index = reading.endersStart; index < reading.endersEnd; index++) {
+      const fragment = reading.enders[index] as number;
+      if (!this.#stands(fragment)) continue;
+      for (let at = reading.from[fragment] as number; at < (reading.to[fragment] as number); at++) {
+        const kind = kindOf(this.#units[at] as number);
+        if (at < readTo || (kind !== Unit.BREAK && kind !== Unit.STOP)) continue;
+        this.#fragment = fragment;
+        this.#at = at;
+        const isEnd = kind === Unit.BREAK || this.#readStops();
+        const endFragment = this.#fragment;
+        readTo = this.#at + 1;
+        if (!isEnd) continue;
+        count = this.#addTrimmed(ends, count, startFragment, start, endFragment, readTo);
+        startFragment = endFragment;
+        start = readTo;
+      }
+    }
+    const last = reading.end - 1;
+    return this.#addTrimmed(ends, count, startFragment, start, last, reading.to[last] as number);
+  }
+
+  #addTrimmed(
+    ends: number[],
+    count: number,
+    startFragment: number,
+    start: number,
+    endFragment: number,
+    end: number,
+  ): number {
+    this.#fragment = startFragment;
+    this.#at = start - 1;
+    do if (!this.#forward() || this.#at >= end) return count;
+    while (this.#kind() >= Unit.BREAK);
+    ends[count] = this.#at;
+    this.#fragment = endFragment;
+    this.#at = end;
+    while (this.#back() && this.#kind() >= Unit.BREAK);
+    ends[count + 1] = this.#at + 1;
+    return count + 2;
+  }
+
+  /** Goes from a stop to the last of the stops and closers that it begins, and says if they end a sentence. */
+  #readStops(): boolean {
+    const context = this.#context;
+    let fragment = this.#fragment;
+    let at = this.#at;
+    context.length = 0;
+    while (context.length < LOOK_BEHIND && this.#back())
+      context.push(this.#units[this.#at] as number);
+    context.reverse();
+    const stopsStart = context.length;
+    let stopsEnd = stopsStart;
+    let closersEnd = stopsStart;
+    this.#fragment = fragment;
+    this.#at = at;
+    do {
+      const kind = this.#kind();
+      const index = context.push(this.#units[this.#at] as number) - 1;
+      if (kind === Unit.STOP && index === stopsEnd) stopsEnd++;
+      else if (kind !== Unit.CLOSER || index !== closersEnd) {
+        if (kind >= Unit.BREAK) continue;
+        break;
+      }
+      closersEnd++;
+      fragment = this.#fragment;
+      at = this.#at;
+    } while (this.#forward());
+    this.#fragment = fragment;
+    this.#at = at;
+    let text = "";
+    for (const unit of context) text += String.fromCharCode(unit);
+    const stops = text.slice(stopsStart, stopsEnd);
+    return endsSentence(text, stopsStart, stops, text.slice(stopsEnd, closersEnd));
+  }
+
+  #kind(): number {
+    return kindOf(this.#units[this.#at] as number);
+  }
+
+  #forward(): boolean {
+    const { from, to, end } = this.#reading;
+    let fragment = this.#fragment;
+    if (++this.#at < (to[fragment] as number) && this.#stands(fragment)) return true;
+    do if (++fragment === end) return false;
+    while (!this.#stands(fragment));
+    this.#fragment = fragment;
+    this.#at = from[fragment] as number;
+    return true;
+  }
+
+  #back(): boolean {
+    const { from, to, start } = this.#reading;
+    let fragment = this.#fragment;
+    if (--this.#at >= (from[fragment] as number) && this.#stands(fragment)) return true;
+    do if (--fragment < start) return false;
+    while (!this.#stands(fragment));
+    this.#fragment = fragment;
+    this.#at = (to[fragment] as number) - 1;
+    return true;
+  }
+
+  #stands(fragment: number): boolean {
+    const reading = this.#reading;
+    const isUndone = this.#undoneStart <= fragment && fragment < this.#undoneEnd;
+    const limit = isUndone ? this.#now : this.#now + 1;
+    const born = reading.born[fragment] as number;
+    if (born >= limit) return false;
+    if (this.#isMerged) return (reading.died[fragment] as number) >= limit;
+    return (born & 1) === 0 && (reading.diedOnScreen[fragment] as number) >= limit;
+  }
+}

@@ -1,0 +1,52 @@
+/** The slow, obvious review: it judges every edit by itself, and joins the clashes that overlap. */
+import { type Clash, judge } from "../../../src/page/review/clashes";
+import { EditRun } from "../../../src/page/review/edit-run";
+import { CARD_STATUSES } from "../../../src/page/review/review-annotations";
+import { ShiftedLines } from "../../../src/page/review/shifted-lines";
+import { joined, StepSet } from "../../../src/page/review/steps";
+import { Reviewer, spelled } from "./reviewer";
+
+/** As `Reviewer.summary`, for a story whose cards are all in its body. */
+export function summaryByEveryEdit(of: Reviewer): string[] {
+  const { replica, annotations } = new Reviewer("oracle").receive(of);
+  const { history } = replica;
+  annotations.read();
+  const shifted = new ShiftedLines(replica);
+  for (const put of shifted.putsBetween(new Map(), history.version())) shifted.add(put);
+  const clashes: Clash[] = [];
+  const judged = new StepSet();
+  for (const [author, count] of history.version()) {
+    for (let step = 0; step < count; step++) {
+      if (judged.has({ author, from: step, to: step + 1 })) continue;
+      if (!history.characterOf(author, step)) continue;
+      for (const { own, clash } of judge(
+        new EditRun(replica, annotations, author, step),
+        shifted,
+      )) {
+        for (const range of own) judged.add(range);
+        if (clash) clashes.push(clash);
+      }
+    }
+  }
+  clashes.sort((a, b) => +replica.precedes(b.first, a.first) - +replica.precedes(a.first, b.first));
+  return CARD_STATUSES.flatMap((status) => {
+    const cards: (Pick<Clash, "first" | "last"> & { all: Clash[] })[] = [];
+    for (const clash of clashes) {
+      if (annotations.statusOf(clash.own.concat(clash.others)) !== status) continue;
+      const card = cards.at(-1);
+      if (!card || replica.precedes(card.last, clash.first)) cards.push({ ...clash, all: [clash] });
+      else {
+        card.all.push(clash);
+        if (replica.precedes(card.last, clash.last)) Object.assign(card, { last: clash.last });
+      }
+    }
+    return cards.map(({ first, last, all }) =>
+      spelled({
+        status,
+        from: replica.rangeOf(first, first)?.from ?? 0,
+        to: replica.rangeOf(last, last)?.to ?? 0,
+        steps: joined(all.flatMap(({ own, others }) => own.concat(others))),
+      }),
+    );
+  });
+}
