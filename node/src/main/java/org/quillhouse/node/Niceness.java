@@ -65,8 +65,7 @@ final class Niceness {
         .daemon()
         .start(() -> {
           try {
-            // Root may raise a priority again, and so may the systemd unit.
-            boolean mayRaise = lower(CALLING_THREAD, 1) && lower(CALLING_THREAD, 0);
+            boolean mayRaise = mayRaise();
             for (long millis = 0; Files.isDirectory(THREADS); millis += WATCH_MILLIS) {
               lowerBackgroundThreads(mayRaise && millis < COMPILER_HELD_MILLIS);
               Thread.sleep(WATCH_MILLIS);
@@ -75,6 +74,12 @@ final class Niceness {
             // The watch is over.
           }
         });
+  }
+
+  /// Root may raise a priority again, and so may the systemd unit. Anybody else leaves the calling
+  /// thread one step lower by asking.
+  static boolean mayRaise() {
+    return lower(CALLING_THREAD, 1) && lower(CALLING_THREAD, 0);
   }
 
   /// Runs `starter` on a new thread, so that the threads which it starts have a low priority too.

@@ -1,6 +1,7 @@
 package org.quillhouse.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,21 @@ final class NicenessTest {
       assertThat(niceOf(lists)).isEqualTo(lowered(usual));
       assertThat(niceOf(core)).isEqualTo(usual);
       assertThat(niceOf(disk)).isEqualTo(usual);
+    }
+  }
+
+  @Test
+  void theOptimisingCompilerIsHeldBackAndThenResumedWhereAPriorityMayBeRaised() throws Exception {
+    try (var compiler = thread("C2 CompilerThread9");
+        var asker = thread("asker")) {
+      assumeTrue(asker.submit(Niceness::mayRaise).get(), "this process may not raise a priority");
+      int usual = niceOf(compiler);
+
+      Niceness.lowerBackgroundThreads(/* holdsCompilerBack= */ true);
+      assertThat(niceOf(compiler)).isEqualTo(lowered(usual));
+
+      Niceness.lowerBackgroundThreads(/* holdsCompilerBack= */ false);
+      assertThat(niceOf(compiler)).isEqualTo(Math.min(19, usual + Niceness.COMPILER_LOWER_BY));
     }
   }
 
