@@ -29,6 +29,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Anti-entropy: how homes find what they missed](decisions/anti-entropy.md)
 - [Archives across backups and restores](decisions/archives-across-restores.md)
 - [Getting a ruined story back](decisions/archiving.md)
+- [Archivings in files that the gossip only names](decisions/archivings-in-files.md)
 - [Background threads give way by default](decisions/background-threads.md)
 - [A returning reporter's backlog, and everybody else's keys](decisions/backlogs.md)
 - [Backup and restore, and a put that can be repeated](decisions/backup.md)
@@ -211,7 +212,6 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ## Unfinished work
 
-- [Archivings are still in the gossip](unfinished/archivings-out-of-the-gossip.md)
 - [Not built: the review in a worker, and opening from a snapshot](unfinished/reviews-and-opens-on-laptops.md)
 - [What is left of imports, takes, languages and the first page](unfinished/the-desks-four-parts.md)
 

@@ -163,6 +163,7 @@ The [words](#words) that the entries share are at the end.
 | [Large transactions](decisions/large-transactions.md) | Parts are measured as they arrive. The longest turn for 500,000 edits is about 0.1 s, from up to 1.7; it is not sliced. |
 | [Story shares](decisions/story-shares.md) | Each user has a share of a story's memory and authors, so nobody can fill it for the rest. |
 | [Archiving](decisions/archiving.md) | A ruined story is closed, and its text goes on under a new id. |
+| [Archivings in files](decisions/archivings-in-files.md) | The gossip names immutable files, so millions of archivings fit. |
 | [Restricted stories](decisions/restricted-stories.md) | The access list travels ahead of votes and edits, so a removed user gets no later edit, with no clock. |
 | [A ring of keys](decisions/a-ring-of-keys.md) | A cluster's key is replaced while it runs. |
 

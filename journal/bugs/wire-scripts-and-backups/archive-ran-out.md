@@ -6,7 +6,6 @@
 
 **Cause.** Archivings are orders, and nodes gossip all their orders in one message. The count was a cautious stand-in for its size.
 
-**Fix.** Only in part. The bound is now that size, 8 MB, which is 11,000 to 50,000 archivings. Nothing was measured near it.
-To have none, nodes would have to gossip and store only changes, and a follower ask only for new ones. Confirmations and rebuilds both rely on seeing a node's whole map, so that was not attempted.
+**Fix.** At first the bound became that size, 8 MB, which is 11,000 to 50,000 archivings. Now they are [in files that the gossip only names](../../decisions/archivings-in-files.md).
 
-**Tests.** `ManyArchivingsTest`, of which one is expected to fail.
+**Tests.** `ManyArchivingsTest` and `FiledArchivingsTest`.

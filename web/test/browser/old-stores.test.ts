@@ -1,5 +1,5 @@
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { basename, join } from "node:path";
 import { beforeAll, describe, expect, onTestFinished, test } from "vitest";
@@ -99,6 +99,32 @@ async function expectListsAndPurchases(cluster: Cluster): Promise<void> {
   };
   await expect.poll(bought).toEqual(["litres"]);
 }
+
+test("50,000 archivings of f886e63a move into files, and stay in force", {
+  timeout: 180_000,
+}, async () => {
+  const { stores, answers } = unpack("f886e63a");
+  const fileOf = (node: string) => join(stores.cluster, "nodes", node, "data", "orders.json");
+  for (const node of ["n1", "n2"]) {
+    const { orders } = JSON.parse(readFileSync(fileOf(node), "utf8"));
+    for (let n = 0; n < 50_000; n++) {
+      orders[`successor/old-${n}`] = { epochSeconds: 1, value: `old-${n}.2` };
+      orders[`origin/old-${n}.2`] = { epochSeconds: 1, value: `old-${n}` };
+    }
+    writeFileSync(fileOf(node), JSON.stringify({ orders }));
+  }
+  const cluster = start(stores.cluster);
+  await cluster.ready();
+  cluster.command("cluster", "recover", "--trust-copy", "n1", "n2", "n3");
+
+  await expectEverything(cluster, answers);
+  const editor = new Api(tokenOf(cluster, "eve", "editor"));
+  const write = await editor.send("stories/old-49999/text", { method: "PUT", body: "Reopened." });
+  expect(write.status).toBe(403);
+  for (const node of ["n1", "n2"])
+    expect(readFileSync(fileOf(node), "utf8")).not.toMatch(/successor\//);
+  await expect.poll(() => readFileSync(fileOf("n3"), "utf8")).toContain("archivings/");
+});
 
 describe.each(["dde8ae29", "a18607f3", "42f9f8a8", "f886e63a"])(
   "what %s stored",

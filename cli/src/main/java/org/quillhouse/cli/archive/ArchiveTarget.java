@@ -14,8 +14,8 @@ interface ArchiveTarget {
   /// Stops the story's edits for a while, and returns the epoch second of that freeze.
   long freeze(String story);
 
-  /// Every archiving, latest first.
-  List<Succession> successions();
+  /// Latest first, each archiving of this story's line, and of any id that could carry it on.
+  List<Succession> successionsAround(String story);
 
   /// Archives `story`, by an order that is dated `notBeforeMillis` or later. It fails if another
   /// story of the line has been opened after `replaces`.

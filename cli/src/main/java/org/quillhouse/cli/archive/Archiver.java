@@ -44,7 +44,7 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
   String archive(String story, KeptSteps kept, boolean again)
       throws InterruptedException, IOException {
     long frozenAt = cluster.freeze(story);
-    List<Succession> known = cluster.successions();
+    List<Succession> known = cluster.successionsAround(story);
     for (Succession it : known) {
       if (it.unfinished() && it.successor().equals(story)) {
         throw new SetupException(
@@ -92,10 +92,10 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
       requireNoRival(
           story,
           successor,
-          cluster.successions().stream().filter(it -> !known.contains(it)).toList());
+          cluster.successionsAround(story).stream().filter(it -> !known.contains(it)).toList());
       throw e;
     }
-    List<Succession> now = cluster.successions();
+    List<Succession> now = cluster.successionsAround(story);
     requireNoRival(story, successor, now);
     return isLastText
         ? successor

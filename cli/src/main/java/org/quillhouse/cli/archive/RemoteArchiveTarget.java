@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.cli.common.ArchivingLists;
 import org.quillhouse.cli.common.HistoryReader;
 import org.quillhouse.cli.scripts.ScriptLaptop;
 import org.quillhouse.node.archive.ArchiveRoutes;
@@ -57,9 +58,9 @@ final class RemoteArchiveTarget implements ArchiveTarget {
   }
 
   @Override
-  public List<Succession> successions() {
-    return admin
-        .archivedStories()
+  public List<Succession> successionsAround(String story) {
+    return new ArchivingLists(admin)
+        .around(story)
         .orElseThrow(() -> new SetupException("nodes in two racks do not answer; run it again"));
   }
 

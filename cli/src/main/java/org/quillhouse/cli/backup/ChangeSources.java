@@ -16,7 +16,9 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.cli.common.ArchivingLists;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Listing;
@@ -42,11 +44,14 @@ final class ChangeSources implements BackupSource {
   private final Map<String, NodeWatch> watches = new ConcurrentHashMap<>();
   private final AtomicBoolean mayHaveMoved = new AtomicBoolean(true);
   private volatile Future<?> locating = CompletableFuture.completedFuture(null);
+  private ArchivingLists archivings;
+  private @Nullable HeldStories archivingsAreFor;
 
   ChangeSources(AdminClient admin, ShardSources sources, Supplier<HeldStories> held) {
     this.admin = admin;
     this.sources = sources;
     this.held = held;
+    archivings = new ArchivingLists(admin);
   }
 
   @Override
@@ -71,7 +76,12 @@ final class ChangeSources implements BackupSource {
 
   @Override
   public Optional<List<Succession>> archivedStories() {
-    return admin.archivedStoriesOfFirstRacks();
+    HeldStories now = held.get();
+    if (!now.equals(archivingsAreFor)) {
+      archivingsAreFor = now;
+      archivings = new ArchivingLists(admin);
+    }
+    return archivings.allBut(now::has);
   }
 
   @Override

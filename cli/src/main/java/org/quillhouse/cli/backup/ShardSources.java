@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.cli.common.ArchivingLists;
 import org.quillhouse.cli.common.HistoryReader;
 import org.quillhouse.node.api.NodeStatus;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
@@ -54,6 +55,7 @@ final class ShardSources implements BackupSource {
   private static final int MAX_REQUESTS = 32;
 
   private final AdminClient admin;
+  private final ArchivingLists archivings;
   private final HistoryReader reader;
   private final Map<String, String> urls = new ConcurrentHashMap<>();
   private final Map<Integer, NodeStatus.Shard> shards = new ConcurrentHashMap<>();
@@ -61,6 +63,7 @@ final class ShardSources implements BackupSource {
 
   ShardSources(AdminClient admin) {
     this.admin = admin;
+    archivings = new ArchivingLists(admin);
     this.reader = new HistoryReader(admin);
     admin.members().forEach(node -> urls.put(node.name(), node.url()));
   }
@@ -114,7 +117,7 @@ final class ShardSources implements BackupSource {
 
   @Override
   public Optional<List<Succession>> archivedStories() {
-    return admin.archivedStories();
+    return archivings.all();
   }
 
   @Override

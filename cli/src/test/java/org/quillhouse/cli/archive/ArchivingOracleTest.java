@@ -27,6 +27,7 @@ import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.Embargoes;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.AccessRecord;
@@ -335,7 +336,7 @@ final class ArchivingOracleTest {
 
   private void check() {
     checkGuards();
-    ArchivedStories archived = cluster.archived();
+    var archived = cluster.archived();
     for (String id : cluster.ids()) {
       List<String> words = wordsOf(id);
       assertThat(words).as(id).doesNotHaveDuplicates();
@@ -485,9 +486,9 @@ final class ArchivingOracleTest {
     }
 
     @Override
-    public List<Succession> successions() {
+    public List<Succession> successionsAround(String story) {
       meanwhile.run();
-      return cluster.archived().all();
+      return cluster.archived().around(Shards.positionOf(story));
     }
 
     @Override
@@ -504,7 +505,7 @@ final class ArchivingOracleTest {
     @Override
     public void finish(String successor) {
       meanwhile.run();
-      ArchivedStories archived = cluster.archived();
+      var archived = cluster.archived();
       if (archived.isUnfinished(successor) && archived.find(successor).isPresent()) {
         throw new SetupException("the story is archived");
       }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.archive.ArchivingSnapshot;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.net.peer.GossipMap;
@@ -46,8 +47,8 @@ public final class ClusterInMemory implements BackupSource {
     return story(id).lacking(Version.EMPTY, Integer.MAX_VALUE);
   }
 
-  public ArchivedStories archived() {
-    return new ArchivedStories(orders);
+  public ArchivingSnapshot archived() {
+    return new ArchivedStories(orders).snapshot();
   }
 
   public ArchivingRecords records() {
@@ -133,7 +134,6 @@ public final class ClusterInMemory implements BackupSource {
   @Override
   public Optional<Map<String, GossipMap.Entry>> orders() {
     Map<String, GossipMap.Entry> others = orders.all();
-    others.keySet().removeIf(ArchivedStories::owns);
     return Optional.of(others);
   }
 

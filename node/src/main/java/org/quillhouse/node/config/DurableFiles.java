@@ -21,12 +21,16 @@ public final class DurableFiles {
   private DurableFiles() {}
 
   public static void write(Path file, String text) throws IOException {
-    write(file, text, "rw-r--r--");
+    write(file, UTF_8.encode(text), "rw-r--r--");
+  }
+
+  public static void write(Path file, byte[] bytes) throws IOException {
+    write(file, ByteBuffer.wrap(bytes), "rw-r--r--");
   }
 
   /// Like [#write], but only the owner may read the file.
   public static void writeSecret(Path file, String text) throws IOException {
-    write(file, text, "rw-------");
+    write(file, UTF_8.encode(text), "rw-------");
   }
 
   /// Unlike [#write] it does not rename, so the file's times are as durable as the file.
@@ -60,12 +64,11 @@ public final class DurableFiles {
     syncFolder(parentOf(to));
   }
 
-  private static void write(Path file, String text, String permissions) throws IOException {
+  private static void write(Path file, ByteBuffer bytes, String permissions) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".new");
     Files.deleteIfExists(draft);
     var mode = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
     try (var out = FileChannel.open(draft, Set.of(CREATE_NEW, WRITE), mode)) {
-      ByteBuffer bytes = UTF_8.encode(text);
       while (bytes.hasRemaining()) {
         out.write(bytes);
       }

@@ -1,7 +1,6 @@
 package org.quillhouse.node.orders;
 
 import java.util.Map;
-import java.util.function.Predicate;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.peer.GossipMap;
@@ -12,14 +11,8 @@ import org.quillhouse.sync.node.access.UserAction;
 public record OtherOrders(Map<String, GossipMap.Entry> orders) {
   public static final String PATH = "/api/backup/orders";
 
-  public static Route route(GossipMap map, Predicate<String> isArchiving) {
+  public static Route route(GossipMap map) {
     return Route.get(
-        PATH,
-        UserAction.ADMINISTER,
-        _ -> {
-          Map<String, GossipMap.Entry> all = map.all();
-          all.keySet().removeIf(isArchiving);
-          return ApiResponse.json(new OtherOrders(all));
-        });
+        PATH, UserAction.ADMINISTER, _ -> ApiResponse.json(new OtherOrders(map.all())));
   }
 }

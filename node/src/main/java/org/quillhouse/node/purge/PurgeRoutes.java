@@ -103,6 +103,9 @@ public record PurgeRoutes(
       throw new HttpProblem(
           409, "The archiving of " + story + " has not ended. Run `archive` again first.");
     }
+    if (archived.orders().isHalfFull()) {
+      throw new HttpProblem(409, "The nodes have no room to record another purge.");
+    }
     List<String> standing = signOffs.itemsStandingOn(story);
     if (!standing.isEmpty()) {
       throw new HttpProblem(

@@ -140,6 +140,7 @@ class NinjsReaderTest {
     assertThat(kindOf("PK\3\4\24\0")).contains("Word");
     assertThat(kindOf("\u00ef\u00bb\u00bf<?xml version='1.0'?><newsItem>")).contains("NewsML-G2");
     assertThat(kindOf("<contentMeta>\n  <located qcode='a'>")).contains("NewsML-G2");
+    assertThat(kindOf("\n<contentMeta>\n  <located qcode='a'>")).isEmpty();
     assertThat(kindOf("<Embargoed> until noon")).isEmpty();
     assertThat(kindOf("Received: by a\r\n\tfor b\r\nFrom: Ana\r\n\r\nToll")).contains("e-mail");
     assertThat(kindOf("From: Ana\nTo: desk\nSubject: Toll\n\nTwelve")).contains("e-mail");

@@ -129,12 +129,12 @@ final class LiveHeapTest {
   void theRecordOfArchivedStoriesIsCounted() throws IOException {
     try (var other = LocalCluster.brief(3).wrapper(LiveHeapTest::fromThisClassPath).init()) {
       Node alone = other.node("n1");
-      GossipMap.write(alone.data(), ManyArchivingsTest.ordersFor(50_000, "budget-of-the-city-"));
+      GossipMap.write(alone.data(), ManyArchivingsTest.ordersFor(150_000, "b".repeat(116)));
       other.start(alone);
 
       eventually(() ->
           assertThat(other.metric(alone, "quillhouse_heap_counted_bytes"))
-              .as("the base, and 150,000 entries of over 200 bytes")
+              .as("the base, and 300,000 rows of over 120 bytes")
               .isGreaterThan((double) HeapBudget.BASE_BYTES + 30 * MEGABYTE));
     }
   }

@@ -149,6 +149,7 @@ class OpenApiTest {
         Map.of("redirectUri", back, "code", "c", "verifier", "v".repeat(43)),
         404);
     call("get /assets/{file}", "", 404);
+    call("get /api/archive/files/{file}", "", 404);
     for (String operation : operationsOf(api)) {
       if (operation.startsWith("get ") && !called.contains(operation)) {
         call(operation, "", 200);

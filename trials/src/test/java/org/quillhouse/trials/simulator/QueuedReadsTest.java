@@ -30,7 +30,6 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.AccessPolicy;
-import org.quillhouse.sync.node.access.ArchivingSnapshot;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.replica.HeapBudget;
@@ -166,7 +165,7 @@ class QueuedReadsTest {
             Map.of(),
             raw,
             null,
-            new AccessPolicy(ArchivingSnapshot.NONE),
+            new AccessPolicy(AccessPolicy.Archivings.NONE),
             () -> {},
             StoryAccess.OPEN);
     var read = new FutureTask<>(() -> route.handler().answer(request));

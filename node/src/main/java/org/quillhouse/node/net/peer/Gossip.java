@@ -1,6 +1,6 @@
 package org.quillhouse.node.net.peer;
 
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Formats;
@@ -17,7 +17,7 @@ final class Gossip {
   private static final byte KIND = 0;
 
   private byte @Nullable [] own;
-  private Consumer<byte[]> reader = _ -> {};
+  private Predicate<byte[]> reader = _ -> true;
 
   static boolean isGossip(byte[] message) {
     return message.length > 0 && message[0] == KIND;
@@ -31,7 +31,7 @@ final class Gossip {
     own = out.toBytes();
   }
 
-  void setReader(Consumer<byte[]> reader) {
+  void setReader(Predicate<byte[]> reader) {
     this.reader = reader;
   }
 
@@ -41,11 +41,11 @@ final class Gossip {
     }
   }
 
-  void hear(byte[] message) {
+  /// Returns whether later messages of that connection may be heard.
+  boolean hear(byte[] message) {
     var in = new ByteReader(message);
     in.readByte();
-    if (Formats.NODE_PROTOCOL.newestSharedWith(ValueCodecs.readRange(in)).isPresent()) {
-      reader.accept(in.readBytes());
-    }
+    return Formats.NODE_PROTOCOL.newestSharedWith(ValueCodecs.readRange(in)).isEmpty()
+        || reader.test(in.readBytes());
   }
 }

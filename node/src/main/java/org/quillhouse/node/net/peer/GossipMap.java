@@ -6,11 +6,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,16 +21,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.ChecksummedJson;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.protocol.Protocol;
-import org.quillhouse.text.codec.ByteReader;
-import org.quillhouse.text.codec.ByteWriter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +39,10 @@ import org.slf4j.LoggerFactory;
 /// change at once, writes `orders.json` and its copy, and then gossips the whole map. So one
 /// message both spreads an entry and acknowledges it. A node that was down gets it before any
 /// peer's reply can complete a read quorum (R10). Any thread may call it; a lookup is O(1).
+///
+/// Archivings can be millions, so all but the latest are [FiledArchivings], and the map only names
+/// their files. A node that lacks a file takes nothing from a peer that names it. To the rest of
+/// the protocol that is a cut, which ends when the file has been copied.
 public final class GossipMap {
   private static final Logger LOG = LoggerFactory.getLogger(GossipMap.class);
 
@@ -46,11 +50,17 @@ public final class GossipMap {
   private static final List<String> FILES = List.of("orders.json", "orders-copy.json");
 
   private static final int ENTRY_BYTES = 200;
+  private static final int MAX_FILES_IN_MESSAGE = 8;
   private static final String REQUEST = "request/";
   private static final Comparator<Entry> EARLIEST_FIRST =
       Comparator.comparingLong(Entry::epochSeconds).thenComparing(Entry::value);
 
   public record Entry(long epochSeconds, String value) {}
+
+  /// Has [#copyFiles] called on another thread.
+  public interface Copier {
+    void copy(String node, String url, Collection<String> files);
+  }
 
   private record Stored(Map<String, Entry> orders) {}
 
@@ -71,20 +81,44 @@ public final class GossipMap {
   private final Map<String, Entry> entries = new ConcurrentHashMap<>();
   private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean writeIsDue = new AtomicBoolean();
-  private final Executor writer =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("orders").daemon().factory());
+  private final Executor writer;
+
+  private final ArchivingFiles files;
+  private final FiledArchivings archivings;
 
   private UnaryOperator<Map<String, Entry>> amendment = UnaryOperator.identity();
+  private volatile String ownUrl = "";
+  private volatile Copier copier = (_, _, _) -> {};
 
   /// Makes an empty map.
   ///
   /// @param onChange applies new orders to the connections that are open
   /// @param post tells every other node, now and whenever one connects
   public GossipMap(String self, Path data, Runnable onChange, Consumer<byte[]> post) {
+    this(
+        self,
+        data,
+        onChange,
+        post,
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("orders").daemon().factory()));
+  }
+
+  GossipMap(String self, Path data, Runnable onChange, Consumer<byte[]> post, Executor writer) {
+    this.writer = writer;
     this.self = self;
     this.data = data;
     this.onChange = onChange;
     this.post = post;
+    files = new ArchivingFiles(data);
+    archivings = new FiledArchivings(files);
+  }
+
+  /// Call it before [#load].
+  ///
+  /// @param ownUrl where other nodes can fetch this one's files
+  public void copyFilesWith(String ownUrl, Copier copier) {
+    this.ownUrl = ownUrl;
+    this.copier = copier;
   }
 
   /// Has `amendment` see another node's map, and add to it, just before it is merged into this one.
@@ -100,6 +134,10 @@ public final class GossipMap {
 
   /// Replaces the map in a data folder.
   public static void write(Path data, Map<String, Entry> entries) throws IOException {
+    writeAsTheyAre(data, FiledArchivings.file(entries, new ArchivingFiles(data)));
+  }
+
+  private static void writeAsTheyAre(Path data, Map<String, Entry> entries) throws IOException {
     for (String file : FILES) {
       ChecksummedJson.write(data.resolve(file), new Stored(new TreeMap<>(entries)));
     }
@@ -111,11 +149,65 @@ public final class GossipMap {
     if (copies.isEmpty()) {
       return;
     }
-    copies.forEach(this::merge);
-    Map<String, Entry> all = Map.copyOf(entries);
-    post.accept(gossipOf(all));
+    FiledArchivings.Read named =
+        archivings.read(
+            copies.stream()
+                .flatMap(it -> FiledArchivings.namesIn(it).stream())
+                .distinct()
+                .toList());
+    if (!named.missing().isEmpty()) {
+      LOG.error(
+          "FILES OF ARCHIVINGS ARE LOST in {}: {}. This node serves nothing until it has copied them"
+              + " from another. If no node has them, restore a backup",
+          data,
+          named.missing());
+    }
+    synchronized (this) {
+      archivings.add(named);
+      copies.forEach(this::merge);
+    }
+    fileWhatIsDue();
+    Map<String, Entry> all = whole();
+    post.accept(gossipOf(all, List.of()));
     if (!copies.equals(Collections.nCopies(FILES.size(), all))) {
-      tryToWrite(all);
+      tryToWrite(all, List.of());
+    }
+    synchronized (this) {
+      archivings.onAnnounced(archivings.unannounced());
+    }
+  }
+
+  /// All that this node knows of archivings now.
+  public ArchivingTable archivings() {
+    return archivings.table();
+  }
+
+  public ArchivingFiles files() {
+    return files;
+  }
+
+  /// Whether this disk has lost files of archivings, and has yet to copy them again.
+  public boolean hasLostArchivings() {
+    return !archivings.lost().isEmpty();
+  }
+
+  /// Takes all of these files, or none. Those that are on this disk already are not fetched.
+  public void copyFiles(Collection<String> names, Function<String, Optional<byte[]>> fetch)
+      throws IOException {
+    for (String name : names) {
+      files.write(
+          files
+              .read(name)
+              .or(() -> fetch.apply(name).filter(it -> ArchivingFiles.nameOf(it).equals(name)))
+              .orElseThrow(() -> new IOException("it does not give the file " + name)));
+    }
+    FiledArchivings.Read read = archivings.read(names);
+    if (!read.missing().isEmpty()) {
+      throw new IOException("cannot read back " + read.missing());
+    }
+    synchronized (this) {
+      archivings.add(read);
+      take(Map.of());
     }
   }
 
@@ -139,6 +231,7 @@ public final class GossipMap {
     return copies;
   }
 
+  /// Like [#under] and [#all], it has no archivings.
   public @Nullable Entry get(String key) {
     return entries.get(key);
   }
@@ -163,14 +256,16 @@ public final class GossipMap {
 
   /// About the memory that it takes, with its message and what is derived from it. O(entries).
   public long heapBytes() {
-    return entries.entrySet().stream()
-        .mapToLong(it -> ENTRY_BYTES + 4L * (it.getKey().length() + it.getValue().value().length()))
-        .sum();
+    return archivings.table().heapBytes()
+        + whole().entrySet().stream()
+            .mapToLong(
+                it -> ENTRY_BYTES + 4L * (it.getKey().length() + it.getValue().value().length()))
+            .sum();
   }
 
   /// Whether the map takes half of the one message that must carry it. O(entries).
   public boolean isHalfFull() {
-    return gossipOf(Map.copyOf(entries)).length > Protocol.MAX_NODE_MESSAGE_BYTES / 2;
+    return gossipOf(whole(), List.of()).length > Protocol.MAX_NODE_MESSAGE_BYTES / 2;
   }
 
   /// Applies `order`, and waits for no disk.
@@ -227,24 +322,54 @@ public final class GossipMap {
     return wait;
   }
 
-  public void onGossip(byte[] message) {
-    var in = new ByteReader(message);
-    String sender = in.readString();
-    var theirs = new TreeMap<String, Entry>();
-    for (int left = in.readInt(); left > 0; left--) {
-      theirs.put(in.readString(), new Entry(in.readVarint(), in.readString()));
+  /// Returns false if this node lacks archivings. It has then taken nothing from the message, and
+  /// must take nothing more from its connection.
+  public boolean onGossip(byte[] bytes) {
+    GossipMessage message = GossipMessage.decode(bytes);
+    Map<String, Entry> theirs = message.entries();
+    var lacking = new TreeSet<>(FiledArchivings.namesIn(theirs));
+    lacking.removeIf(archivings::has);
+    List<byte[]> newFiles =
+        message.newFiles().stream()
+            .filter(it -> lacking.contains(ArchivingFiles.nameOf(it)))
+            .toList();
+    if (lacking.size() > newFiles.size()) {
+      copier.copy(message.sender(), message.url(), lacking);
+      return false;
+    } else if (!lacking.containsAll(archivings.lost())) {
+      return false;
     }
     synchronized (this) {
-      if (!covers(entries, theirs)) {
+      newFiles.forEach(archivings::add);
+      if (!newFiles.isEmpty() || !theirs.entrySet().stream().allMatch(this::has)) {
         take(amendment.apply(theirs));
       }
     }
     // Only now, so that whoever is waiting finds the sender's own orders here.
-    confirm(sender, theirs);
+    confirm(message.sender(), theirs);
+    return true;
+  }
+
+  private boolean has(Map.Entry<String, Entry> order) {
+    return FiledArchivings.owns(order.getKey())
+        ? archivings.covers(order.getKey(), order.getValue())
+        : covers(entries, order);
   }
 
   private void merge(Map<String, Entry> news) {
-    news.forEach((key, entry) -> entries.merge(key, entry, BinaryOperator.maxBy(EARLIEST_FIRST)));
+    archivings.merge(news);
+    news.forEach((key, entry) -> {
+      if (!FiledArchivings.owns(key)) {
+        entries.merge(key, entry, GossipMap::later);
+      }
+    });
+  }
+
+  /// What the file and the message have.
+  private synchronized Map<String, Entry> whole() {
+    Map<String, Entry> all = archivings.entries();
+    all.putAll(entries);
+    return all;
   }
 
   private void take(Map<String, Entry> news) {
@@ -257,19 +382,47 @@ public final class GossipMap {
 
   private void store() {
     writeIsDue.set(false);
+    fileWhatIsDue();
     Map<String, Entry> all;
+    List<byte[]> newFiles;
     synchronized (this) {
-      all = Map.copyOf(entries);
+      all = whole();
+      newFiles = archivings.unannounced();
     }
-    if (tryToWrite(all)) {
+    if (tryToWrite(all, newFiles)) {
+      synchronized (this) {
+        archivings.onAnnounced(newFiles);
+      }
       confirm(self, all);
-      post.accept(gossipOf(all));
+      post.accept(gossipOf(all, newFiles.stream().limit(MAX_FILES_IN_MESSAGE).toList()));
     }
   }
 
-  private boolean tryToWrite(Map<String, Entry> all) {
+  /// An entry leaves the map only once its file is on the disk.
+  private void fileWhatIsDue() {
+    List<byte[]> due;
+    synchronized (this) {
+      due = archivings.filesDue();
+    }
     try {
-      write(data, all);
+      for (byte[] file : due) {
+        files.write(file);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot write archivings in {}: {}", data, e.toString());
+      return;
+    }
+    synchronized (this) {
+      due.forEach(archivings::add);
+    }
+  }
+
+  private boolean tryToWrite(Map<String, Entry> all, List<byte[]> newFiles) {
+    try {
+      for (byte[] file : newFiles) {
+        files.write(file);
+      }
+      writeAsTheyAre(data, all);
       return true;
     } catch (IOException e) {
       LOG.warn("Cannot write the orders in {}: {}", data, e.toString());
@@ -279,29 +432,24 @@ public final class GossipMap {
 
   private void confirm(String node, Map<String, Entry> onItsDisk) {
     for (Wait wait : waits) {
-      if (covers(onItsDisk, wait.entries)) {
+      if (wait.entries.entrySet().stream()
+          .allMatch(it -> covers(onItsDisk, it) || isFiledIn(onItsDisk, it))) {
         wait.holders.add(node);
       }
     }
   }
 
-  private static boolean covers(Map<String, Entry> map, Map<String, Entry> others) {
-    return others.entrySet().stream()
-        .allMatch(other -> {
-          Entry own = map.get(other.getKey());
-          return own != null && EARLIEST_FIRST.compare(own, other.getValue()) >= 0;
-        });
+  private synchronized boolean isFiledIn(Map<String, Entry> map, Map.Entry<String, Entry> order) {
+    return archivings.isFiledIn(map, order.getKey(), order.getValue());
   }
 
-  private byte[] gossipOf(Map<String, Entry> all) {
-    var out = new ByteWriter();
-    out.writeString(self);
-    out.writeVarint(all.size());
-    all.forEach((key, entry) -> {
-      out.writeString(key);
-      out.writeVarint(entry.epochSeconds());
-      out.writeString(entry.value());
-    });
-    return out.toBytes();
+  private static boolean covers(Map<String, Entry> map, Map.Entry<String, Entry> other) {
+    Entry own = map.get(other.getKey());
+    return own != null && EARLIEST_FIRST.compare(own, other.getValue()) >= 0;
+  }
+
+  private byte[] gossipOf(Map<String, Entry> all, List<byte[]> newFiles) {
+    String url = FiledArchivings.namesIn(all).isEmpty() ? "" : ownUrl;
+    return new GossipMessage(self, all, url, newFiles).encode();
   }
 }

@@ -16,8 +16,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.KeyRing;
@@ -79,8 +79,9 @@ public final class PeerNetwork implements Network {
         core.eventLoop(), address, address.peerPort(), socket -> onAccepted(socket, accept));
   }
 
-  /// Has `reader` hear other nodes' gossip. It must be called before [#listen].
-  public void readGossip(Consumer<byte[]> reader) {
+  /// Has `reader` hear other nodes' gossip. A link on which it returns false is closed. It must be
+  /// called before [#listen].
+  public void readGossip(Predicate<byte[]> reader) {
     gossip.setReader(reader);
   }
 

@@ -3,7 +3,6 @@ package org.quillhouse.node.search.index;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -156,13 +154,12 @@ public final class Lookup implements AutoCloseable {
   /// date, do not use up the limit.
   ///
   /// @param stored the shards that this node's disk has
-  /// @param archived the stories that are in the index and may not be listed
   public Answer answer(
       StoryIndex index,
       BitSet asked,
       BitSet stored,
       Map<Integer, Long> caughtUpAt,
-      Supplier<Collection<String>> archived,
+      UnlistedDocuments unlisted,
       long deadlineMillis)
       throws IOException {
     // Before the index is searched, since a story passes from the changes to the index.
@@ -208,7 +205,7 @@ public final class Lookup implements AutoCloseable {
       var restrictions = new HashMap<Integer, Long>();
       if (query.counts()) {
         sources.verdicts().entrySet().stream()
-            .filter(verdict -> !verdict.getValue())
+            .filter(verdict -> !verdict.getValue() || unlisted.has(verdict.getKey()))
             .forEach(verdict -> doubtful.add(verdict.getKey()));
         List<StorySummary> typedIn =
             fresh.values().stream()
@@ -226,12 +223,7 @@ public final class Lookup implements AutoCloseable {
         if (query.counts()) {
           StoryIndex.Counted counted =
               StoryIndex.count(
-                  each,
-                  query,
-                  unwanted,
-                  leftOut,
-                  Stream.concat(archived.get().stream(), doubtful.stream()).toList(),
-                  isListedIn(sources));
+                  each, query, unwanted, leftOut, doubtful, unlisted, isListedIn(sources));
           counts.addAll(counted.parts());
           complete &= counted.complete();
         }

@@ -505,6 +505,7 @@ public final class StoryIndex implements Closeable {
       List<Integer> unwanted,
       Collection<String> leftOut,
       Collection<String> doubtful,
+      UnlistedDocuments unlisted,
       Predicate<StorySummary> isListed)
       throws IOException {
     var toRead =
@@ -530,8 +531,11 @@ public final class StoryIndex implements Closeable {
                 var shardOf = DocValues.getNumeric(segment, SHARD);
                 var digestOf = DocValues.getNumeric(segment, ID_DIGEST);
                 var deskOf = DocValues.getSorted(segment, DESK);
+                Bits isUnlisted = unlisted.in(segment, ID);
                 return hit -> {
-                  if (shardOf.advanceExact(hit) && digestOf.advanceExact(hit)) {
+                  if (!isUnlisted.get(hit)
+                      && shardOf.advanceExact(hit)
+                      && digestOf.advanceExact(hit)) {
                     String desk =
                         byDesk && deskOf.advanceExact(hit)
                             ? deskOf.lookupOrd(deskOf.ordValue()).utf8ToString()

@@ -45,7 +45,6 @@ import org.quillhouse.node.net.RecordingReceiver;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.access.AccessPolicy;
-import org.quillhouse.sync.node.access.ArchivingSnapshot;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quota;
@@ -111,7 +110,7 @@ final class HostileCallersTest {
     routes.add(
         Route.put("/api/length", UserAction.EDIT, request -> echo("" + request.raw().body().length))
             .taking(BodyLimits.TEXT_BYTES));
-    var router = new Router(routes, tokens, new AccessPolicy(ArchivingSnapshot.NONE), quotas);
+    var router = new Router(routes, tokens, new AccessPolicy(AccessPolicy.Archivings.NONE), quotas);
     var plan =
         new PublicPort.Plan(
             null,

@@ -39,7 +39,6 @@ import org.quillhouse.node.net.RecordingReceiver;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.node.access.AccessPolicy;
-import org.quillhouse.sync.node.access.ArchivingSnapshot;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quota;
 import org.quillhouse.sync.quota.Quotas;
@@ -275,7 +274,7 @@ final class PortLimitsTest {
         new Router(
             routes,
             new Tokens(config.secret(), InstantSource.system()),
-            new AccessPolicy(ArchivingSnapshot.NONE),
+            new AccessPolicy(AccessPolicy.Archivings.NONE),
             quotas);
     var plan =
         new PublicPort.Plan(

@@ -40,7 +40,6 @@ import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.node.access.AccessPolicy;
-import org.quillhouse.sync.node.access.ArchivingSnapshot;
 import org.quillhouse.sync.quota.Quota;
 import org.quillhouse.sync.quota.Quotas;
 
@@ -71,7 +70,7 @@ final class PublicPortTest {
         new Router(
             List.of(echo),
             new Tokens(config.secret(), InstantSource.system()),
-            new AccessPolicy(ArchivingSnapshot.NONE),
+            new AccessPolicy(AccessPolicy.Archivings.NONE),
             quotas);
     var plan = new PublicPort.Plan(null, router::serve, this::accept, quotas, drops);
     port = new PublicPort(core, plan, ioThreads, PortLimits.ofThisProcess());

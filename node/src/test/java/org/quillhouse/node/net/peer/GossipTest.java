@@ -79,7 +79,7 @@ final class GossipTest {
   @Test
   void itIsHeardOnlyFromANodeThatSharesAProtocol() {
     var gossip = new Gossip();
-    gossip.setReader(this::note);
+    gossip.setReader(it -> payloads.add(HexFormat.of().formatHex(it)));
 
     gossip.hear(HexFormat.of().parseHex("00" + "0809" + "ff"));
     gossip.hear(HexFormat.of().parseHex("00" + "0303" + "0a" + PAYLOAD));

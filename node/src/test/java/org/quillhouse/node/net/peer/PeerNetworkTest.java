@@ -76,6 +76,28 @@ final class PeerNetworkTest {
   }
 
   @Test
+  void nothingIsHeardAfterGossipThatThisNodeCannotTake() throws Exception {
+    List<NodeConfig> nodes = TestConfigs.found(dir, false);
+    PeerNetwork behind = network(nodes.get(1));
+    behind.readGossip(_ -> false);
+    behind.listen(_ -> listener);
+    PeerNetwork ahead = network(nodes.get(0));
+
+    core.execute(() -> {
+      Connection call = ahead.dial(nodes.get(1).self().url(), caller);
+      var gossip = new Gossip();
+      gossip.set(new byte[] {1});
+      // In one packet, so that closing the socket is not enough.
+      gossip.tell(call);
+      call.send(new byte[] {7});
+    });
+
+    listener.closed.get();
+    caller.closed.get();
+    assertThat(listener.messages).isEmpty();
+  }
+
+  @Test
   void aNodeOfAnotherClusterIsNeitherHeardNorToldAnything() throws Exception {
     NodeConfig ours = TestConfigs.found(dir.resolve("ours"), false).get(1);
     listen(ours);

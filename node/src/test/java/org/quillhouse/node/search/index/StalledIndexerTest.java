@@ -248,7 +248,10 @@ final class StalledIndexerTest implements Clock {
     var count = counting(null, SearchQuery.Span.ALWAYS, 1);
 
     try (var lookup = new Lookup(count, _ -> false, SHARDS, changes, disk, heap, this)) {
-      assertThat(lookup.answer(index, ALL, ALL, caughtUpAt, List::of, nowMillis).counts())
+      assertThat(
+              lookup
+                  .answer(index, ALL, ALL, caughtUpAt, new UnlistedDocuments(), nowMillis)
+                  .counts())
           .isEmpty();
     }
   }
@@ -339,7 +342,10 @@ final class StalledIndexerTest implements Clock {
   @Test
   void aDiskThatMayLackAnAccessListGivesNoRows() throws IOException {
     try (var lookup = new Lookup(PLAIN_LIST, _ -> true, SHARDS, changes, disk, heap, this)) {
-      assertThat(lookup.answer(index, ALL, ALL, Map.of(), List::of, nowMillis).summaries())
+      assertThat(
+              lookup
+                  .answer(index, ALL, ALL, Map.of(), new UnlistedDocuments(), nowMillis)
+                  .summaries())
           .isEmpty();
     }
   }
@@ -444,7 +450,7 @@ final class StalledIndexerTest implements Clock {
           var seen = new HashSet<String>();
           Predicate<StorySummary> onDisk = it -> isListed.test(it, seen.add(it.id()));
           try (var lookup = new Lookup(query, onDisk, SHARDS, changes, disk, heap, this)) {
-            return lookup.answer(index, ALL, ALL, caughtUpAt, List::of, nowMillis);
+            return lookup.answer(index, ALL, ALL, caughtUpAt, new UnlistedDocuments(), nowMillis);
           }
         });
     assertThat(answer.summaries()).hasSize(expected);
@@ -499,7 +505,7 @@ final class StalledIndexerTest implements Clock {
     try (var lookup =
         new Lookup(query, it -> query.admits(it, _ -> false), SHARDS, changes, disk, heap, this)) {
       lookup.readWhatIsLacking(index, caughtUpAt, nowMillis + 1);
-      return lookup.answer(index, ALL, ALL, caughtUpAt, List::of, nowMillis + 1);
+      return lookup.answer(index, ALL, ALL, caughtUpAt, new UnlistedDocuments(), nowMillis + 1);
     }
   }
 

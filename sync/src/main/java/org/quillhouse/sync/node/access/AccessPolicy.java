@@ -13,6 +13,8 @@ import org.quillhouse.sync.node.env.Authenticator;
 public record AccessPolicy(Archivings archivings) {
   /// What the policy needs to know of `archive`.
   public interface Archivings {
+    Archivings NONE = new NoArchivings();
+
     /// The story that people now write in, or null unless this one is archived.
     @Nullable String successorOf(String story);
 

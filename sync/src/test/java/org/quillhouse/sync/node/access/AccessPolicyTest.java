@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,12 +16,17 @@ import org.quillhouse.sync.node.env.LossStamp;
 final class AccessPolicyTest {
   private final AccessPolicy policy =
       new AccessPolicy(
-          new ArchivingSnapshot(
-              Map.of("archived", "open"),
-              Set.of("archived", "frozen"),
-              Set.of(),
-              Set.of(),
-              Map.of()));
+          new NoArchivings() {
+            @Override
+            public @Nullable String successorOf(String story) {
+              return story.equals("archived") ? "open" : null;
+            }
+
+            @Override
+            public boolean isFrozen(String story) {
+              return Set.of("archived", "frozen").contains(story);
+            }
+          });
 
   @ParameterizedTest(name = "{0} asks to {1} a story that is {2}: {3}")
   @CsvSource({
