@@ -427,6 +427,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A deleted figure takes its comment along](bugs/editor/a-deleted-figure-takes-its-comment-along.md)
 - [A denied story said "You can write in it"](bugs/editor/a-denied-story-invited-writing.md)
 - [A double click on commented words selected another word](bugs/editor/a-double-click-on-a-comment-chose-another-word.md)
+- [A double click took part of a figure](bugs/editor/a-double-click-took-part-of-a-figure.md)
 - [A drag copied struck-out words](bugs/editor/a-drag-copied-struck-out-words.md)
 - [A selection that was given up kept suggested words](bugs/editor/a-dropped-selection-kept-suggested-words.md)
 - [A failed redraw could leave the old text on screen](bugs/editor/a-failed-redraw-left-the-old-text.md)
@@ -488,6 +489,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A suggestion that was being typed undid a correction](bugs/editor/a-suggestion-undid-a-correction.md)
 - [A suggestion's first second was not saved](bugs/editor/a-suggestions-first-second-was-not-saved.md)
 - [A sweep missed suggested words](bugs/editor/a-sweep-missed-suggested-words.md)
+- [A tab that came as text emptied two cells](bugs/editor/a-tab-as-text-emptied-two-cells.md)
 - [A tab with unsent edits stayed signed in for good](bugs/editor/a-tab-outlived-a-sign-out.md)
 - [A wipe went unreported if the page was moving to another node](bugs/editor/a-wipe-went-unreported-during-a-failover.md)
 - [A woken copy was called fresh](bugs/editor/a-woken-copy-was-called-fresh.md)
@@ -546,10 +548,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Choosing among emoji in an input method saved a wrong one too](bugs/editor/input-method-saved-two-emoji.md)
 - [A Java laptop that went on with its own run hid a clash](bugs/editor/java-run-hid-a-clash.md)
 - [Keep turned 10⁶ into 106](bugs/editor/keep-flattened-a-raised-figure.md)
+- [Keep put a row's cells under other headings](bugs/editor/keep-put-cells-under-other-headings.md)
 - [With Suggest on, Keep struck out one more letter at each press](bugs/editor/keep-struck-out-letters-under-suggest.md)
+- [A paste, Tab or arrow crossed a row that had just gone](bugs/editor/keys-crossed-a-row-that-had-just-gone.md)
 - [Keys missed an empty cell](bugs/editor/keys-missed-an-empty-cell.md)
 - [Keys on suggested words changed the story](bugs/editor/keys-on-suggested-words-changed-the-story.md)
 - [Keys went into another cell than the one that was pointed at](bugs/editor/keys-went-into-another-cell.md)
+- [Killed and moved takes went out again](bugs/editor/killed-and-moved-takes-went-out-again.md)
 - [Words typed after the accepted wording were lost](bugs/editor/later-words-of-an-accepted-suggestion-were-lost.md)
 - [This laptop's rows ignored the filters](bugs/editor/local-rows-ignored-the-filters.md)
 - [A merged sentence had no mark if one of the two edits lay just outside it](bugs/editor/merged-sentences-without-a-mark.md)
@@ -617,6 +622,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Two suggested figures read as one](bugs/editor/two-suggested-figures-read-as-one.md)
 - [Two undos flattened a figure](bugs/editor/two-undos-flattened-a-figure.md)
 - [Two wordings of a suggestion were joined](bugs/editor/two-wordings-of-a-suggestion-were-joined.md)
+- [Typing over a selection that had been replaced said nothing](bugs/editor/typing-over-a-replaced-selection-said-nothing.md)
 - [Typing over a whole row joins the next](bugs/editor/typing-over-a-row-joins-the-next.md)
 - [Undo joined old words to a colleague's](bugs/editor/undo-joined-old-words-to-a-colleagues.md)
 - [Other ways of moving a sentence still let an undo bring back its old wording](bugs/editor/undo-of-a-copy-brought-back-old-wording.md)

@@ -113,3 +113,64 @@ test("a take is not sent if a colleague has sent one since its dialog opened", a
   await ana.page.getByText(/has just sent take 2.*Nothing was sent/).waitFor();
   expect(await onTheWire()).toHaveLength(2);
 });
+
+async function sendAllThatIsNew(tab: Tab): Promise<void> {
+  await tab.button("New take…").click();
+  await send(tab);
+}
+
+const textOfTake = async (number: number) =>
+  (await onTheWire()).findLast(({ fields }) => fields.take === String(number))?.text;
+
+test("a killed take keeps its margin, is not new, and goes again only once that is confirmed", async () => {
+  const ana = await withOneTake();
+  await ana.button("Kill").click();
+  await dialogOf(ana).getByText("The jury is out.").waitFor();
+  await ana.page.getByLabel("Reason").fill("It is wrong.");
+  await send(ana);
+  await hasMargins(ana, "Take 1, killed");
+  await addLine(ana, "The mayor leaves.");
+
+  await ana.button("New take…").click();
+  await ana.page.getByLabel("Send it as a new item").check();
+  await send(ana);
+
+  await expect.poll(() => textOfTake(2)).toBe("The mayor leaves.");
+  await ana.select("The jury is out.");
+  await ana.button("New take…").click();
+  await ana.page.getByText("Some of these words were killed, in take 1.").waitFor();
+});
+
+test("a take that is cut and pasted is followed to its new place", async () => {
+  const ana = await withOneTake();
+  await addLine(ana, "The mayor leaves.");
+  await sendAllThatIsNew(ana);
+  await ana.editor.focus();
+  for (const key of ["Control+Home", "Shift+End", "Control+x", "Delete"]) await ana.press(key);
+  await hasMargins(ana, "Take 1, deleted since sent; Take 2, sent");
+
+  for (const key of ["Control+End", "Enter", "Control+v"]) await ana.press(key);
+
+  await ana.shows("The mayor leaves.\nThe jury is out.");
+  await hasMargins(ana, "Take 2, sent", "Take 1, sent");
+  await ana.button("New take…").click();
+  await ana.page.getByText("There is nothing new since the last take.").waitFor();
+});
+
+test("a sentence that is added to a take's paragraph is new, and a digit that is added is not", async () => {
+  const ana = await withOneTake();
+  await ana.editor.focus();
+  await ana.press("Control+End");
+  await ana.type(" The dead are 12");
+
+  await sendAllThatIsNew(ana);
+
+  await expect.poll(() => textOfTake(2)).toBe("The dead are 12");
+  await hasMargins(ana, "Take 1, sent; Take 2, sent");
+  await ana.editor.focus();
+  await ana.press("Control+End");
+  await ana.type("0");
+  await hasMargins(ana, "Take 1, sent; Take 2, changed since sent");
+  await ana.button("New take…").click();
+  await ana.page.getByText("There is nothing new since the last take.").waitFor();
+});

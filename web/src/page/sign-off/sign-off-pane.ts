@@ -12,6 +12,7 @@ import { STATE_LABELS, stateTags } from "../wire-state";
 import { askToSignOff, dialogScript } from "./dialog-script";
 import { watchEmbargo } from "./embargo-notice";
 import { fieldList } from "./field-list";
+import { firstWords } from "./first-words";
 import { styledExcerpt } from "./formatting-to-approve";
 import { invisibleBadges, withInvisibleBadges } from "./invisible-badges";
 import { findInvisible } from "./invisible-characters";
@@ -23,7 +24,6 @@ import { watchUnsentChanges } from "./unsent-changes";
 import { askToWithdraw } from "./withdrawal-dialog";
 
 const FIRST_CARDS = 30;
-const OPENING_LENGTH = 90;
 const KINDS: Record<Kind, string> = {
   release: "Release",
   update: "Update",
@@ -33,8 +33,6 @@ const KINDS: Record<Kind, string> = {
 };
 
 const isTake = ({ lastWords }: ItemHistory) => lastWords.fields.take !== undefined;
-const openingOf = (text: string) =>
-  text.slice(0, OPENING_LENGTH).toWellFormed() + (text.length > OPENING_LENGTH ? "…" : "");
 
 /** The story's items on the wire, the latest first, and for an editor the buttons that send more. */
 export class SignOffPane implements Pane {
@@ -56,7 +54,6 @@ export class SignOffPane implements Pane {
   readonly #actions = element("div", { class: "wire-actions" });
   readonly #remark = element("p", { class: "remark", role: "status" }, "Looking…");
   readonly #list = element("ul", { "aria-label": "Items on the wire" });
-  readonly #openings = new Map<string, Promise<string>>();
   #limit = FIRST_CARDS;
   #shown = "";
   #hasUnsentChanges = false;
@@ -181,7 +178,7 @@ export class SignOffPane implements Pane {
         element("span", {}, `version ${head.revision}`),
       ),
       element("p", { class: "item-title", dir: "auto" }, ...withInvisibleBadges(titleOf(item))),
-      isTake(item) && this.#firstWords(item),
+      isTake(item) && firstWords(this.#context.history, item, this.#maySign),
       element("p", { class: "remark" }, extentOf(item)),
       until !== null && element("p", { class: "until" }, `Until ${zonedTime(new Date(until))}`),
       (until !== null || (keptIn && state === "released")) &&
@@ -200,19 +197,6 @@ export class SignOffPane implements Pane {
         ...signOffs.toReversed().map((it) => this.#version(it, item)),
       ),
     );
-  }
-
-  /** As they were sent. Only an editor may fetch those that are not out. */
-  #firstWords({ lastWords: { id, withdrawn }, state }: ItemHistory): HTMLElement {
-    const quote = element("p", { class: "first-words", dir: "auto" });
-    if (!this.#maySign && (state !== "released" || withdrawn)) return quote;
-    const words = this.#openings.get(id) ?? this.#context.history.signOffs.text(id).then(openingOf);
-    this.#openings.set(id, words);
-    words.then(
-      (opening) => fill(quote, ...withInvisibleBadges(opening)),
-      () => this.#openings.delete(id),
-    );
-    return quote;
   }
 
   #itemActions(item: ItemHistory): Child[] {

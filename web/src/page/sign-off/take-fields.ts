@@ -23,13 +23,28 @@ export function takeHeadline(
   return [input, element("label", { class: "take-title" }, label, input)];
 }
 
-/** Clients would have the same words in two items, and a correction of one would miss the other. */
+/**
+ * Clients would have the same words in two items, and a correction of one would miss the other. Or they
+ * would get words that they were told to withdraw.
+ */
 export function overlapWarning(takes: readonly PlacedTake[]): HTMLElement | undefined {
   if (takes.length === 0) return undefined;
-  const numbers = takes.map(({ number }) => number).sort((a, b) => a - b);
+  const killed = takes.filter(({ item }) => item.state === "killed");
+  const live = takes.filter((it) => !killed.includes(it));
+  const said = [
+    killed.length > 0 && `Some of these words were killed, in ${named(killed)}.`,
+    live.length > 0 && `Some of these words are in ${named(live)} already.`,
+  ];
   return warning(
-    `Some of these words are in ${takes.length > 1 ? "takes" : "take"} ${listed(numbers.map(String))} already.`,
-    "To change a take, update or correct it.",
+    said.filter(Boolean).join(" "),
+    live.length > 0
+      ? "To change a take, update or correct it."
+      : "Clients were told to withdraw them.",
     confirmation("Send them again"),
   );
+}
+
+function named(takes: readonly PlacedTake[]): string {
+  const numbers = takes.map(({ number }) => number).sort((a, b) => a - b);
+  return `${takes.length > 1 ? "takes" : "take"} ${listed(numbers.map(String))}`;
 }

@@ -1,7 +1,6 @@
 import { type ChangeSet, StateEffect, StateField } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
 import type { SignOffContext } from "./sign-off-dialog";
-import type { ItemHistory } from "./sign-off-history";
 import { type PlacedTake, placeTakes } from "./takes";
 import { VersionedText } from "./versioned-text";
 
@@ -64,7 +63,7 @@ export function markTakes({ story, views: { body }, history }: SignOffContext): 
       const words = here
         .filter(({ isFirst }) => isFirst)
         .toSorted((a, b) => a.take.number - b.take.number)
-        .map(({ take }) => labelOf(take.number, take.item, isSame.get(take)));
+        .map(({ take }) => labelOf(take, isSame.get(take)));
       const isChanged = here.some(({ take }) => !isSame.get(take));
       return Decoration.line({
         class: isChanged ? "take changed" : "take",
@@ -110,7 +109,10 @@ async function readsAsSent(text: VersionedText, { from, to, item }: PlacedTake):
   return now.sha256 === sent?.sha256 && now.htmlSha256 === sent.htmlSha256;
 }
 
-function labelOf(number: number, { state }: ItemHistory, isSame: boolean | undefined): string {
+function labelOf(
+  { number, from, to, item: { state } }: PlacedTake,
+  isSame: boolean | undefined,
+): string {
   if (isSame) return `Take ${number}, ${SAID[state]}`;
-  return `Take ${number}, changed since ${state === "released" ? "sent" : `signed, ${SAID[state]}`}`;
+  return `Take ${number}, ${to > from ? "changed" : "deleted"} since ${state === "released" ? "sent" : `signed, ${SAID[state]}`}`;
 }

@@ -1,29 +1,89 @@
-import type { Story } from "../../laptop";
-import { findExcerpt, type Range } from "./excerpt";
+import { parseId, type Story } from "../../laptop";
+import { type AnchoredRange, locate } from "../anchored-range";
+import { formsOf } from "../comments/copied-words";
+import { findExcerpt, looksDeliberate, type Range } from "./excerpt";
 import type { ItemHistory } from "./sign-off-history";
+import type { Excerpt } from "./sign-offs";
 
-/** A take that is not killed, and where it lies in the story now. */
+/** A take, and what an update of it would send now. That is empty if its words are gone. */
 export interface PlacedTake extends Range {
   number: number;
   item: ItemHistory;
+  /** Where the words that went out stand, and every copy of any of them. */
+  sent: Range[];
 }
 
 /** The number of the story's latest take, killed or not, or 0. */
 export function lastTakeOf(items: readonly ItemHistory[]): number {
-  return items.reduce((last, it) => Math.max(last, Number(it.lastWords.fields.take ?? 0)), 0);
+  return items.reduce((last, it) => Math.max(last, numberOf(it)), 0);
 }
 
-/** Leaves out those that cannot be found, as after an archiving. */
+/** It is 0 for an item that is no take. */
+export function numberOf({ lastWords }: ItemHistory): number {
+  return Number(lastWords.fields.take ?? 0);
+}
+
+const anchors = new WeakMap<Excerpt, AnchoredRange>();
+
+function anchorOf(excerpt: Excerpt | null): AnchoredRange | undefined {
+  if (!excerpt?.first || !excerpt.last) return undefined;
+  const words = anchors.get(excerpt) ?? {
+    first: parseId(excerpt.first),
+    last: parseId(excerpt.last),
+  };
+  anchors.set(excerpt, words);
+  return words;
+}
+
+/** Whether these words were signed in this story, and not in one that has been archived since. */
+export function isFrom(story: Story, excerpt: Excerpt | null): boolean {
+  const words = anchorOf(excerpt);
+  return words !== undefined && locate(story, words) !== undefined;
+}
+
+const isSome = (range: Range | undefined): range is Range => !!range && range.to > range.from;
+
+/**
+ * Follows a take that was moved, as a comment does. Leaves out those that cannot be found, as after an
+ * archiving, and killed ones whose words are gone.
+ */
 export function placeTakes(
   story: Story,
   text: string,
   items: readonly ItemHistory[],
 ): PlacedTake[] {
-  return items.flatMap((item) => {
-    const { fields, excerpt } = item.lastWords;
-    const range = fields.take && excerpt?.first && findExcerpt(story, text, excerpt);
-    return range && item.state !== "killed" ? { ...range, number: Number(fields.take), item } : [];
+  const takes = items.flatMap((item) => {
+    const { excerpt } = item.lastWords;
+    const words = numberOf(item) > 0 && anchorOf(excerpt);
+    if (!words || !excerpt) return [];
+    const forms = formsOf(story, words).map((it) => ({ ...it, at: locate(story, it) }));
+    const sent = forms.map(({ at }) => at).filter(isSome);
+    const standing = forms.find(({ at, isInner }) => !isInner && isSome(at));
+    const isMoved = standing !== undefined && standing !== forms[0];
+    const range =
+      isMoved || item.state === "killed" ? standing?.at : findExcerpt(story, text, excerpt);
+    return range ? { ...range, number: numberOf(item), item, sent, own: standing?.at } : [];
   });
+  // What was typed against a take's end is its own only up to where another take begins.
+  const starts = takes.flatMap(({ own }) => own?.from ?? []);
+  return takes.map(({ own, ...take }) => {
+    const end = own?.to ?? take.from;
+    const others = starts.filter((at) => at >= end && at <= take.to);
+    const to = others.reduce((to, at) => Math.min(to, trimmedEnd(text, end, at)), take.to);
+    return { ...take, to };
+  });
+}
+
+function trimmedEnd(text: string, from: number, to: number): number {
+  return from + text.slice(from, to).trimEnd().length;
+}
+
+/** A take without any further sentences that have been added to its paragraph. */
+function spentBy(text: string, { from, to, sent }: PlacedTake): Range {
+  const end = sent.find((it) => it.from >= from && it.to <= to)?.to ?? to;
+  const isFollowed =
+    /^\s/.test(text.slice(end, end + 1)) && looksDeliberate(text, { from: end, to: end });
+  return { from, to: isFollowed ? end : to };
 }
 
 /** Those that share more than white space with `range`. */
@@ -32,14 +92,16 @@ export function overlapping(
   text: string,
   range: Range,
 ): PlacedTake[] {
-  return takes.filter(({ from, to }) =>
-    /\S/.test(text.slice(Math.max(from, range.from), Math.min(to, range.to))),
+  return takes.filter((take) =>
+    [spentBy(text, take), ...take.sent].some(({ from, to }) =>
+      /\S/.test(text.slice(Math.max(from, range.from), Math.min(to, range.to))),
+    ),
   );
 }
 
 /** All that follows the last of the takes, without the white space at its ends. */
 export function afterTakes(takes: readonly PlacedTake[], text: string): Range {
-  const start = takes.reduce((last, { to }) => Math.max(last, to), 0);
+  const start = takes.reduce((last, take) => Math.max(last, spentBy(text, take).to), 0);
   const rest = text.slice(start);
   const from = text.length - rest.trimStart().length;
   return { from, to: from + rest.trim().length };

@@ -42,7 +42,8 @@ export function textChoices(
   const wasPart = wasHeadline || Boolean(earlier?.excerpt);
   const part = wasHeadline
     ? { from: 0, to: 0 }
-    : earlier?.excerpt && findExcerpt(story, text, earlier.excerpt);
+    : (takes.find(({ item }) => item.lastWords.id === earlier?.id) ??
+      (earlier?.excerpt && findExcerpt(story, text, earlier.excerpt)));
   const choice = (label: string, { from, to }: Range): Choice => {
     const isWithin = from === to || (part && from >= part.from && to <= part.to);
     const isPart = to > from && (situation.wantsTake || to - from < text.length);

@@ -18,7 +18,7 @@ import { areSameFields, sentFieldsOf } from "./sent-fields";
 import type { SignOffHistory } from "./sign-off-history";
 import type { SignOff, Words } from "./sign-offs";
 import { overlapWarning, takeHeadline } from "./take-fields";
-import { overlapping, type PlacedTake, placeTakes } from "./takes";
+import { isFrom, overlapping, type PlacedTake, placeTakes } from "./takes";
 import { type Choice, textChoices } from "./text-choices";
 import { codePoints, VersionedText } from "./versioned-text";
 import { confirmation, warning } from "./warning";
@@ -79,7 +79,9 @@ export class TextToApprove {
     options.review.finish();
     this.#versionedText = new VersionedText(story);
     this.#takes = placeTakes(story, this.#versionedText.text, history.items ?? []);
-    [this.#headline, this.#headlineLabel] = takeHeadline(earlier, () => this.#showWords());
+    // An archived story's title may have the very name for which it was archived.
+    const titled = earlier && isFrom(story, earlier.excerpt) ? earlier : undefined;
+    [this.#headline, this.#headlineLabel] = takeHeadline(titled, () => this.#showWords());
     const { choices, first, hint } = textChoices(story, this.#versionedText, options, this.#takes);
     this.obstacle = obstacleTo(this.#versionedText, choices, options.wantsTake);
     this.#changes = earlier && this.#compareWith(earlier);
@@ -271,7 +273,13 @@ export class TextToApprove {
   }
 
   #overlap(choice: Choice): HTMLElement | undefined {
-    const others = this.#takes.filter(({ item }) => item.uri !== this.#options.earlier?.uri);
+    const { earlier } = this.#options;
+    // A take's own editor has confirmed the words of those that were killed before it.
+    const others = this.#takes.filter(
+      ({ item, number }) =>
+        item.uri !== earlier?.uri &&
+        (item.state !== "killed" || number > Number(earlier?.fields.take ?? 0)),
+    );
     return choice.isTake
       ? overlapWarning(overlapping(others, this.#versionedText.text, choice))
       : undefined;

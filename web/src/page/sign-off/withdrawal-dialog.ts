@@ -3,10 +3,15 @@ import { openDialog } from "../dialog";
 import { element } from "../element";
 import { count, moment, quoted } from "../format";
 import { stateTags } from "../wire-state";
+import { firstWords } from "./first-words";
 import { withInvisibleBadges } from "./invisible-badges";
 import { reasonField, sendForm } from "./send-form";
 import { extentOf, type ItemHistory, type SignOffHistory, titleOf } from "./sign-off-history";
+import { numberOf } from "./takes";
 import { warning } from "./warning";
+
+/** Each takes a request. */
+const MOST_QUOTED = 30;
 
 const WORDING = {
   hold: { title: "Hold", effect: "Tells clients not to use it for now." },
@@ -81,7 +86,7 @@ export function askToWithdraw(
         `Meanwhile ${item.head.by} has sent this.`,
         `Your ${kind} has gone, but did not include it.`,
       ),
-    itemList([item]),
+    itemList(history, [item]),
     others.length > 0 &&
       element(
         "div",
@@ -91,7 +96,10 @@ export function askToWithdraw(
           {},
           element("strong", {}, `This story has ${count(others.length, "other live item")}.`),
         ),
-        itemList(others),
+        itemList(
+          history,
+          others.toSorted((a, b) => numberOf(b) - numberOf(a)),
+        ),
         element("label", {}, every, `${WORDING[kind].title} all ${others.length + 1}`),
         element("label", {}, only, "Only this one"),
       ),
@@ -112,11 +120,11 @@ function radio(): HTMLInputElement {
   return element("input", { type: "radio", name: "items", required: "" });
 }
 
-function itemList(items: ItemHistory[]): HTMLElement {
+function itemList(history: SignOffHistory, items: ItemHistory[]): HTMLElement {
   return element(
     "ul",
     { class: "item-list", ...(items.length > 3 && { tabindex: "0" }) },
-    ...items.map((item) =>
+    ...items.map((item, index) =>
       element(
         "li",
         {},
@@ -126,6 +134,7 @@ function itemList(items: ItemHistory[]): HTMLElement {
           { dir: "auto" },
           ...withInvisibleBadges(titleOf(item)),
           element("span", { class: "when" }, extentOf(item)),
+          numberOf(item) > 0 && index < MOST_QUOTED && firstWords(history, item, true),
         ),
         element("time", { class: "when" }, moment(Date.parse(item.head.signedAt))),
       ),

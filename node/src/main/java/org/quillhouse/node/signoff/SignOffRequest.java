@@ -165,9 +165,9 @@ record SignOffRequest(
   /// Adds to the fields of words what makes them a take, if they are one.
   ///
   /// @param leastNumber for a new take
-  void addTakeTo(VersionedText.Range proof, SignOffs signOffs, int leastNumber) {
+  void addTakeTo(VersionedText.Range proof, SignOffs signOffs, String draft, int leastNumber) {
     Optional<Map<String, String>> earlier =
-        Optional.ofNullable(follows).flatMap(it -> Takes.fieldsInItemOf(signOffs, it));
+        Optional.ofNullable(follows).flatMap(it -> Takes.fieldsInItemOf(signOffs, it, draft));
     if (earlier.isPresent()) {
       takeOrPlain().goOn(proof.fields(), earlier.get());
     } else if (beginsTake(proof)) {

@@ -123,7 +123,8 @@ record Signing(
       throw objection.get();
     }
     VersionedText.Range proof = attempt.source.prove(words);
-    request.addTakeTo(proof, known, request.beginsTake(proof) ? leastTake(known, attempt) : 0);
+    request.addTakeTo(
+        proof, known, attempt.draft, request.beginsTake(proof) ? leastTake(known, attempt) : 0);
     SignOffRecord signOff =
         request.toRecord(
             attempt.user,

@@ -65,9 +65,11 @@ public final class FakeWire {
     public final SortedMap<String, String> fields = new TreeMap<>();
     SortedMap<String, String> presentFields = fields;
     @Nullable ExcerptAnchors excerpt;
+    String draft;
 
     Ask(String story, String user, SignOffRequest request) {
       this.story = story;
+      draft = story;
       this.user = user;
       this.request = request;
     }
@@ -119,7 +121,7 @@ public final class FakeWire {
       var proof =
           new VersionedText.Range(
               new TreeMap<>(ask.fields), "", null, ask.excerpt, ask.presentFields);
-      var attempt = new Signing.Attempt(ask.request, ask.user, ask.story, _ -> proof, () -> {});
+      var attempt = new Signing.Attempt(ask.request, ask.user, ask.draft, _ -> proof, () -> {});
       var signing = new Signing(this, feed.publisher(), limit, () -> now, rebuild);
       return run(() -> signing.sign(feed.publisher().signOffsOf(ask.story), attempt));
     }

@@ -10,6 +10,7 @@ import static org.quillhouse.node.signoff.item.SignOffKind.UPDATE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -90,6 +91,16 @@ class TakesTest {
         .extracting(it -> it.fields().get("headline"))
         .containsExactly("Jury is back", "Jury is back", "Jury is back", "The trial");
     assertThat(first.fields()).containsOnlyKeys("headline", "own-headline", "take");
+  }
+
+  @Test
+  void aCorrectionFromASuccessorDoesNotRepeatTheArchivedStorysOwnHeadline() {
+    SignOffSummary first = wire.sign(ask(RELEASE, null, new TakeRequest("Jane Doe", 0L), PART));
+    Ask correction = ask(CORRECTION, first, null, PART);
+    correction.draft = "trial.2";
+
+    assertThat(wire.sign(correction).fields())
+        .isEqualTo(Map.of("headline", "The trial", "take", "1"));
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package org.quillhouse.node.signoff.item;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,13 +25,18 @@ public final class Takes {
   private Takes() {}
 
   /// The fields of the latest words in the item of this sign-off, if that is a take.
-  public static Optional<Map<String, String>> fieldsInItemOf(SignOffs signOffs, String id) {
+  ///
+  /// @param draft the story that carries it on. It inherits no headline from an archived one, which
+  ///   may have the very name for which that was archived.
+  public static Optional<Map<String, String>> fieldsInItemOf(
+      SignOffs signOffs, String id, String draft) {
     return signOffs.idsInItemOf(id).reversed().stream()
         .flatMap(it -> signOffs.find(it).stream())
         .filter(it -> it.kind().hasWords())
         .findFirst()
-        .<Map<String, String>>map(SignOffRecord::fields)
-        .filter(it -> it.containsKey(NUMBER));
+        .filter(it -> it.fields().containsKey(NUMBER))
+        .map(it ->
+            it.source().equals(draft) ? it.fields() : Maps.filterKeys(it.fields(), NUMBER::equals));
   }
 
   static Optional<HttpProblem> objectionTo(
