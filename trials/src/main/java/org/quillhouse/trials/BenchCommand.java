@@ -11,6 +11,7 @@ import org.quillhouse.trials.bench.DesksBench;
 import org.quillhouse.trials.bench.ElectionNightBench;
 import org.quillhouse.trials.bench.FailoverBench;
 import org.quillhouse.trials.bench.HotStoryBench;
+import org.quillhouse.trials.bench.ImportBench;
 import org.quillhouse.trials.bench.InterferenceBench;
 import org.quillhouse.trials.bench.OpenBench;
 import org.quillhouse.trials.bench.OverloadBench;
@@ -50,6 +51,7 @@ import picocli.CommandLine.Command;
       DesksBench.class,
       DeliveryBench.class,
       InterferenceBench.class,
+      ImportBench.class,
       OverloadBench.class,
       BrowserBench.class,
       PageCommand.class,
