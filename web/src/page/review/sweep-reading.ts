@@ -72,6 +72,8 @@ export class SweepReading {
   /** The fragments of the run's own row are those from `SIDE` up to this one. */
   readonly ownStart = SIDE;
   ownEnd = SIDE;
+  /** Differs from one reading to the next. */
+  serial = 0;
   isCut = false;
   hasUnaware = false;
   /** How many rows have been looked at since the table was opened. */
@@ -104,6 +106,7 @@ export class SweepReading {
   /** Reads around one of a run's rows. False if that does not fit the table. */
   read(run: PlainRun, row: number, reach: number): boolean {
     this.#run = run;
+    this.serial++;
     const first = run.isTransaction ? run.to - 1 : run.from;
     this.#known = this.#awareness?.tableOf(run.author, first, run.to - 1);
     this.#entries = this.#known?.entries ?? NO_ENTRIES;

@@ -1,6 +1,8 @@
 import type { StretchTable } from "../../laptop";
 import { endsSentence, kindOf, LOOK_BEHIND, Unit } from "./sentences";
-import type { SweepReading } from "./sweep-reading";
+import { FUTURE, type SweepReading } from "./sweep-reading";
+
+const REMEMBERED = 256;
 
 /**
  * The twin of `changedBy` for a `SweepReading`. It builds no version's text. It visits only the stops and
@@ -15,7 +17,15 @@ export class SweepSentences {
   /** The start and the end of each sentence. */
   readonly #after: number[] = [];
   readonly #before: number[] = [];
+  /** The units around a stop, and the fragments that were passed for them. */
   readonly #context: number[] = [];
+  #contextStart = 0;
+  #contextEnd = 0;
+
+  // For some stops in each of the two views: the reading, the stop's offset, and whether it ends a sentence.
+  readonly #knownIn = new Float64Array(2 * REMEMBERED);
+  readonly #knownAt = new Int32Array(2 * REMEMBERED);
+  readonly #knownToEnd = new Uint8Array(2 * REMEMBERED);
 
   // The version that is being read. The fragments from `#undoneStart` up to `#undoneEnd` lack the edit.
   #isMerged = false;
@@ -79,7 +89,7 @@ export class SweepSentences {
         if (at < readTo || (kind !== Unit.BREAK && kind !== Unit.STOP)) continue;
         this.#fragment = fragment;
         this.#at = at;
-        const isEnd = kind === Unit.BREAK || this.#readStops();
+        const isEnd = kind === Unit.BREAK || this.#passStops();
         const endFragment = this.#fragment;
         readTo = this.#at + 1;
         if (!isEnd) continue;
@@ -112,6 +122,22 @@ export class SweepSentences {
     return count + 2;
   }
 
+  /** As `#readStops`. A lone stop that no key of the run comes near is read once for all of them. */
+  #passStops(): boolean {
+    const at = this.#at;
+    const slot = 2 * (at & (REMEMBERED - 1)) + Number(this.#isMerged);
+    const { serial } = this.#reading;
+    if (this.#knownIn[slot] === serial && this.#knownAt[slot] === at)
+      return this.#knownToEnd[slot] === 1;
+    const isEnd = this.#readStops();
+    if (this.#at === at && this.#isSameForAllKeys(this.#contextStart, this.#contextEnd)) {
+      this.#knownIn[slot] = serial;
+      this.#knownAt[slot] = at;
+      this.#knownToEnd[slot] = Number(isEnd);
+    }
+    return isEnd;
+  }
+
   /** Goes from a stop to the last of the stops and closers that it begins, and says if they end a sentence. */
   #readStops(): boolean {
     const context = this.#context;
@@ -121,17 +147,20 @@ export class SweepSentences {
     while (context.length < LOOK_BEHIND && this.#back())
       context.push(this.#units[this.#at] as number);
     context.reverse();
+    this.#contextStart = context.length < LOOK_BEHIND ? this.#reading.start : this.#fragment;
     const stopsStart = context.length;
     let stopsEnd = stopsStart;
     let closersEnd = stopsStart;
     this.#fragment = fragment;
     this.#at = at;
+    this.#contextEnd = this.#reading.end;
     do {
       const kind = this.#kind();
       const index = context.push(this.#units[this.#at] as number) - 1;
       if (kind === Unit.STOP && index === stopsEnd) stopsEnd++;
       else if (kind !== Unit.CLOSER || index !== closersEnd) {
         if (kind >= Unit.BREAK) continue;
+        this.#contextEnd = this.#fragment + 1;
         break;
       }
       closersEnd++;
@@ -144,6 +173,15 @@ export class SweepSentences {
     for (const unit of context) text += String.fromCharCode(unit);
     const stops = text.slice(stopsStart, stopsEnd);
     return endsSentence(text, stopsStart, stops, text.slice(stopsEnd, closersEnd));
+  }
+
+  #isSameForAllKeys(start: number, end: number): boolean {
+    const { born, died, diedOnScreen } = this.#reading;
+    const isDuringRun = (time: number | undefined) => (time as number) >= 0 && time !== FUTURE;
+    for (let at = start; at < end; at++)
+      if (isDuringRun(born[at]) || isDuringRun(died[at]) || isDuringRun(diedOnScreen[at]))
+        return false;
+    return true;
   }
 
   #kind(): number {
