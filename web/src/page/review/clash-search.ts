@@ -53,6 +53,8 @@ interface Round {
   /** What has been left for its own user's turn to judge. */
   readonly due: StepSet;
   readonly judged: StepSet;
+  /** The groups that it has made, with all its steps present. */
+  readonly fresh: Set<ClashGroup>;
   /** What each author's edits have been compared with. Their later ones are unaware of no more. */
   readonly asked: Map<Author, Set<Card | Author>>;
 }
@@ -134,6 +136,7 @@ export class ClashSearch {
       looked: new StepSet(),
       due: new StepSet(),
       judged: new StepSet(),
+      fresh: new Set(),
       asked: new Map(),
     };
     if (this.#sweep?.isDone) this.#sweep = undefined;
@@ -274,10 +277,10 @@ export class ClashSearch {
     }
   }
 
-  *#judgeTogether(neighbours: Neighbours, { judged }: Round): Work {
+  *#judgeTogether(neighbours: Neighbours, { judged, fresh }: Round): Work {
     const due = neighbours.own.concat(neighbours.unaware).filter((range) => !judged.has(range));
     if (due.length === 0) return;
-    yield* this.#sweeper.judgeAgain(StepSet.of(due), neighbours);
+    yield* this.#sweeper.judgeAgain(StepSet.of(due), neighbours, (group) => fresh.add(group));
     for (const range of due) judged.add(range);
   }
 
@@ -298,7 +301,11 @@ export class ClashSearch {
           affected.push(clash.own[0] as IdRange);
     }
     for (const group of isFirst ? [] : this.#index.groupsOn(neighbours))
-      if (group.members.some((author, _, to) => isUnseen(author, to - 1))) this.#index.spoil(group);
+      if (
+        !round.fresh.has(group) &&
+        group.members.some((author, _, to) => isUnseen(author, to - 1))
+      )
+        this.#index.spoil(group);
     return isCut && unaware.length > 0
       ? affected.concat(this.#unseenFurtherOff(run, unaware, round, already))
       : affected;

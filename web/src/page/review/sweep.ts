@@ -63,7 +63,11 @@ export class Sweeper {
    * Judges `steps`, which lie between two characters, in place of what was known of them. It takes in the rest of any
    * group that has one, and adds those to `steps`.
    */
-  *judgeAgain(steps: StepSet, between: Pick<Clash, "first" | "last">): Work {
+  *judgeAgain(
+    steps: StepSet,
+    between: Pick<Clash, "first" | "last">,
+    onFiled?: (group: ClashGroup) => void,
+  ): Work {
     const groups = this.#index.groupsOn(between).filter((group) => isOf(group, steps));
     const outdated = this.#index
       .overlapping(between)
@@ -76,7 +80,7 @@ export class Sweeper {
       if (this.#replica.precedes(group.first, first)) first = group.first;
       if (this.#replica.precedes(last, group.last)) last = group.last;
     }
-    yield* this.judge(steps, [{ first, last }]);
+    yield* this.judge(steps, [{ first, last }], onFiled);
     for (const clash of outdated) this.#index.drop(clash);
   }
 
@@ -109,7 +113,11 @@ export class Sweeper {
   }
 
   /** Files the clashes of those of `steps` that lie in the passages, beside any that they had. */
-  *judge(steps: StepSet, passages: readonly Passage[], onFiled?: (clash: Clash) => void): Work {
+  *judge(
+    steps: StepSet,
+    passages: readonly Passage[],
+    onFiled?: (group: ClashGroup) => void,
+  ): Work {
     const docket: Docket = {
       replica: this.#replica,
       annotations: this.#annotations,
