@@ -1404,3 +1404,25 @@ An independent reader judged these by reading alone.
 | `RestrictedStoryTest` | It expects an export to be audited as "story". | As strict. |
 | `UpgradeTest` | It names the laptop folder's new format. | As strict. |
 | `StandInTest` | Fifteen seeds were to replace one. | **Refused as looser.** The one seed stays, and [the product's change was undone](../bugs/tests/one-seed-judged-a-lossy-rack.md). |
+
+## Fifteen tests of 0.4.0 that had no second reader
+
+An independent tester read each one's changes since f886e63a, and did not run them.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `NicenessTest` | It checks which threads give way. It no longer checks that the compiler is held back only where it can be resumed. | **Wrongly looser.** A node still holds the compiler back for its first 20 s, and no test now takes that path. One that stayed there would pass. |
+| `exact-suggestions.test.ts` | Its helpers moved, unchanged, and it gained a test. | As strict |
+| `own-suggestions.test.ts` | It has a new harness, with a copy for each person. | Stricter. Every old scene and the 1,000 runs stay. The new property's model takes the product's word for the wanted text in one case: after an acceptance of words that their writer had taken out. |
+| `backlog.test.ts` | The expected failure became a test. | Stricter. It has the same 30 updates, and no longer has 120 s. |
+| `TestClassRunner` | It moved, and exits with 1 unless some test passed and none failed. | Stricter. A class that does not link still catches no planted bug. |
+| `LateWriteTest` | The expected failure became four passing scenes. Only a PATCH must now merge with typing, since a key cancels a PUT. | As strict, about a rule that changed on purpose. The remaining expected failure no longer shows that its scene reaches a dispute. |
+| `FeedCheck` | It leaves out an excerpt's field `take`. | **Looser, and rightly so**, since the field is new. It never checks the number. `TakesTest` and the independent check do. |
+| `RangeCopyTest` | Two damaged stories may be refused two to four times, and not exactly twice. | **Looser, and rightly so**, since each source may send its bad copy once. It now also demands all other stories within 10 s. The scenes with a log and a large story are stricter. |
+| `LaptopStandbyTest` | It demands exactly twelve `More`, and not four to seven. | **Looser, and rightly so.** The budget was removed after measurements showed that it never ran out. The count is exact, and a laptop that is short of CPU must now send none. |
+| `LoadShedderTest` | A standing queue has 1.2 s to open a gap of 500 ms, and not 1 s. Every scene has 3,000 offers a second. | **Looser, and rightly so**, since a new test demands that a pause's queue holds no key back. No scene has a queue with under 250 offers a second, where the threshold is another. |
+| `UnawareNodeTest` | A revoked user's waiting offer has 2,000 letters, and is seen in the quota. | As strict about that offer. Four letters are no longer tried with a revocation, but new scenes show that a cut-off node does not take them. |
+| `GuestRelayCostTest` | It tells a page by its bytes. | As strict, with the same limits |
+| `TurnTakerTest` | Its helpers moved, and it gained a test. | As strict, with the same oracle and times |
+| `LaptopFailsOverTest` | It expects eight dials after 12 s. | As strict, about a limit that was raised on purpose. The count is exact. |
+| `HostileInputTest` | Its long header has 33,000 bytes. | As strict. That is nearer to the new limit than 20,000 was to the old. |
