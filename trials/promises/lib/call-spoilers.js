@@ -39,6 +39,11 @@ const CALL_SPOILERS = [
   ['N62', 'a guest reads after her removal', /not on its list/, taken('guest-read', 404, read => read.barredBy === 'N62')],
   ['N62', 'a stale tag changes a list', /a stale tag/, taken('set-access', 412, change => change.isStale)],
   ['N64', 'the audit is empty', /lacks a change/, last('audit', audit => { audit.got = []; })],
+  ['N87', 'two imports make one story', /2 imports made/, record => { callsOf(record, 'import').find(call => call.status === 412).status = 201; }],
+  ['N87', 'both imports of a story are refused', /0 imports made/, record => { callsOf(record, 'import').find(call => call.status === 201).status = 412; }],
+  ['N87', 'an import shows without its headline', /not the whole/, last('export', read => { read.got.headline = ''; })],
+  ['N87', 'an imported story is gone', /had been imported/, last('export', read => { read.status = 404; }, read => read.isLast)],
+  ['N88', 'an export loses its formatting', /not the story/, last('export-of-copy', read => { read.got.isBold = false; })],
   ['N1', 'a node is ready alone', /no other rack/, last('ready', (call, { faults, about: [{ nodes }] }) => {
     faults.push(...Object.keys(nodes).map(node => ({ node, what: 'SIGKILL', at: LATER.asked - 3000 })));
     Object.assign(call, LATER);

@@ -1,6 +1,7 @@
 // Customers' systems, which follow the feed and fetch its words (promises 18 and 19). A `book` is the part of the record that they write to.
+const { step } = require('./processes');
 const { fact } = require('./record');
-const { Random, now, range, sha256, sleep } = require('./util');
+const { Random, now, range, sha256, sleep, within } = require('./util');
 
 /** An embargo that is further off than this is not waited for. */
 const LONGEST_WAIT_MS = 300_000;
@@ -21,6 +22,7 @@ async function fetchItem(book, node, token, who, { story, id }, what) {
   const entry = { who, node: node.name, id, what, status, asked, answered, logins: loginsIn(answer.text) };
   if (status === 200) Object.assign(entry, { text: what === 'text' ? answer.text : answer.json.bodies?.[0]?.value ?? '', sha256: sha256(answer.bytes) });
   if (status === 200 && what === 'ninjs') Object.assign(entry, { slug: answer.json.slugline, pubStatus: answer.json.pubStatus, revision: Number(answer.json.version) });
+  if (status === 200 && what === 'ninjs') Object.assign(entry, { headline: answer.json.headlines?.[0]?.value, altIds: Object.fromEntries((answer.json.altIds ?? []).map(({ role, value }) => [role, value])) });
   book.fetches.push(entry);
   return entry;
 }
@@ -76,6 +78,8 @@ async function readWire(book, cluster, who, others = [], covers = undefined) {
     let done = false;
     for (let tries = 0; tries < 20 && !(done = await follow()); tries++) await sleep(250);
     fact(covers ? 24 : 19, 'a customer reaches the end of the feed with nothing delayed, when all is well', done, true);
+    // The promise is broken already. Going on tells an item that is late from one that is lost.
+    if (!done) step(`${who} ${await within(120_000, follow, 250) ? 'reached the end of the feed only now' : 'has not reached the end of the feed in two more minutes'}`);
   }
   await sixAtATime([...new Set(book.signOffs.map(entry => entry.story))], async story => {
     const answer = await random.pick(cluster.nodes).insist(`/api/stories/${story}/sign-offs`);

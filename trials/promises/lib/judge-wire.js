@@ -11,6 +11,8 @@ const PUB_STATUS = { hold: 'withheld', kill: 'canceled' };
 const isStop = ({ kind }) => kind === 'hold' || kind === 'kill';
 const name = entry => `${entry.story}: the ${entry.kind} "${entry.reason}"`;
 const revisionOf = entry => entry.answer.revision;
+/** The two fields that a take adds to its story's are left to judge-takes.js. */
+const hasOtherFields = ({ fields: { take, 'own-headline': own, ...fields } = {} }, entry) => differ(fields, entry.fields);
 /** A backup may lack the verdict of a stop that was unanswered when it began. A restore then repeats that under a new id, above its old revision. */
 const isRepeat = (item, entry, covers) => Boolean(covers) && isStop(entry) && !(entry.acknowledged < covers)
   && item.kind === entry.kind && item.uri === entry.answer?.uri && item.revision > revisionOf(entry);
@@ -73,7 +75,8 @@ function judgeVerdicts({ signOffs, embargoes }, { byId, after, killOf, mayHaveEn
     const moved = isStop(entry) ? undefined : embargoes.findLast(each => each.story === story && each.saved <= sent && !(entry.embargo >= each.until - 1));
     if (entry.refused) {
       const isOvertaken = named && after(named).some(next => next.sent < entry.refusedAt);
-      const hasCause = entry.flaw || isOvertaken || (moved && mayStillHold({ embargo: moved.until }, sent, entry.refusedAt));
+      const isSecondTake = signOffs.some(other => other.story === story && other.isTake && Number(other.answer?.fields.take) > entry.after && other.sent < entry.refusedAt);
+      const hasCause = entry.flaw || isOvertaken || isSecondTake || (moved && mayStillHold({ embargo: moved.until }, sent, entry.refusedAt));
       check(18, /^422/.test(entry.refused) && !isStop(entry) && hasCause, () => `${name(entry)} was refused with no cause: ${entry.refused} (${tries(entry.attempts)})`);
     } else if (entry.answeredWith) {
       const kill = named && killOf(named);
@@ -83,7 +86,7 @@ function judgeVerdicts({ signOffs, embargoes }, { byId, after, killOf, mayHaveEn
       if (moved) check(19, mayHaveEnded({ sent, embargo: moved.until }, entry.acknowledged), () => `${name(entry)} was taken, though the story had a later embargo`);
       const before = byId.get(answer.follows);
       const followsRightly = (answer.follows ?? undefined) === entry.follows || (isStop(entry) && named && after(named).includes(before));
-      check(18, answer.by === entry.by && answer.kind === entry.kind && followsRightly && !(entry.fields && differ(answer.fields, entry.fields)), () => `${name(entry)} came back as ${JSON.stringify(answer)}`, 0);
+      check(18, answer.by === entry.by && answer.kind === entry.kind && followsRightly && !(entry.fields && hasOtherFields(answer, entry)), () => `${name(entry)} came back as ${JSON.stringify(answer)}`, 0);
       if (before || !answer.follows) check('N45', (MAY_FOLLOW[entry.kind] ?? [...WORDS, 'hold']).includes(before?.kind), () => `${name(entry)} follows a ${before?.kind}`);
       check('D4', before ? answer.uri === before.answer.uri && answer.revision === revisionOf(before) + 1 : answer.revision === 1, () => `${name(entry)} has revision ${answer.revision} of ${answer.uri}`);
     }
@@ -170,7 +173,7 @@ function judgePolls(book, known, check) {
       for (const item of items) {
         const entry = known.byReason.get(item.reason) ?? (covers && known.bareStop(item, words => words.acknowledged < covers && isOut(words)));
         const isAsTold = entry && (!entry.id || isRepeat(item, entry, covers) || (entry.id === item.id && revisionOf(entry) === item.revision && entry.answer.uri === item.uri)) && entry.kind === item.kind;
-        check(18, isAsTold && (!entry.fields || (item.words === sha256(entry.text) && !differ(item.fields, entry.fields))), () => `${who} was given "${item.reason}" as ${item.id}, which is not what was approved`, 0);
+        check(18, isAsTold && (!entry.fields || (item.words === sha256(entry.text) && !hasOtherFields(item, entry))), () => `${who} was given "${item.reason}" as ${item.id}, which is not what was approved`, 0);
         missing.delete(entry);
         if (entry) judgeGiven(entry, { how: `was listed by ${node}`, answered, covers, logins: item.logins, slug: item.fields?.slug }, book, known, check);
       }

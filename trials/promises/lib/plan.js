@@ -6,15 +6,15 @@ const FAULTS = process.env.FAULTS?.split(',');
 const [SHARE, SHARES] = (process.env.SHARE ?? '1/1').split('/').map(Number);
 if (!range(SHARES).includes(SHARE - 1)) throw new Error(`SHARE is ${process.env.SHARE}, and should be such as 1/2 or 2/2`);
 
-/** The large pastes come last on the desk, so that no other round has to copy them. `rebuild` has a cluster of its own. */
-const LAST = MACHINES ? ['power+rack-loss', 'power+site-lost', 'power+blackout'] : ['rack-loss', 'site-lost', 'blackout', 'large-pastes', 'rebuild'];
+/** The large pastes come last on the desk, so that no other round has to copy them. `rebuild` and `erasure` have clusters of their own. */
+const LAST = MACHINES ? ['power+rack-loss', 'power+site-lost', 'power+blackout'] : ['rack-loss', 'site-lost', 'blackout', 'large-pastes', 'rebuild', 'erasure'];
 const WITH_BROWSERS = ['browsers+mixed', 'browsers+lone-witness', 'browsers+upgrade'];
 const WITH_MACHINES = ['full-disk', 'full-disks', 'device-witness', 'rolling-reboot', 'flicker', 'flickering-refill', 'all-suspended', 'lossy', 'resets', 'bridge', 'flapping', 'late-items',
   'laptops-asleep', 'laptops-full', 'blackout-one-dead', 'blackout-one-empty', 'reboot-beside-dead', 'reboot-beside-refill',
   ...['kill', 'pause', 'mixed', 'mixed', 'lone-witness', 'two-homes-down', 'one-stays-down', 'dead-node', 'laptops-killed', 'crossed-sign-offs', 'forgery', 'abandoned-puts', 'half-paste', 'urgent-kills'].map(name => `power+${name}`)];
 
 const shareOf = names => names.filter((_, i) => i % SHARES === SHARE - 1);
-const isOnTheDesk = name => name !== 'rebuild';
+const isOnTheDesk = name => !['rebuild', 'erasure'].includes(name);
 
 /** Every fault once and `mixed` three times, in the seed's order. ROUNDS cuts that short, or repeats it. */
 function middleOf(all) {
@@ -34,6 +34,6 @@ function plan(all) {
 }
 
 const HAS_DESK = !FAULTS || FAULTS.some(isOnTheDesk);
-const HAS_REBUILD = (FAULTS ?? shareOf(LAST)).includes('rebuild');
+const [HAS_REBUILD, HAS_ERASURE] = ['rebuild', 'erasure'].map(name => (FAULTS ?? shareOf(LAST)).includes(name));
 
-module.exports = { HAS_DESK, HAS_REBUILD, plan };
+module.exports = { HAS_DESK, HAS_ERASURE, HAS_REBUILD, plan };

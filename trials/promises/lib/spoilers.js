@@ -17,6 +17,7 @@ function ending(record, story) {
 
 const lastOwn = (record, view) => record.edits.findLast(edit => edit.laptop === view.who && edit.kind === 'insert' && edit.replied < view.asked && view.text.includes(edit.text) && !record.edits.some(other => other.kind === 'delete' && other.text?.includes(edit.text)));
 const fact = promise => record => { record.facts.find(entry => entry.promise === promise).got = 'doctored'; };
+const take = (record, test = () => true) => record.signOffs.find(entry => entry.id && entry.isTake && test(entry));
 const factAbout = (promise, pattern, got) => record => { record.facts.find(entry => entry.promise === promise && pattern.test(entry.what)).got = got; };
 /** An update whose item was killed under embargo. */
 const crossed = record => record.signOffs.find(entry => /^crossed/.test(entry.story) && entry.kind === 'update' && entry.id
@@ -355,6 +356,24 @@ const SPOILERS = [
   ['N82', 'delayed words never come', /never came/, unlisted('after', 'release')],
   ['N83', 'status does not name confirm', /status names/, factAbout('N83', /status names confirm$/, false)],
   ['N84', 'a customer is widened without --all', /without --all/, factAbout('N84', /--all/, true)],
+  ['N85', 'two takes have one number', /shares the number/, record => { take(record, entry => entry.after === 1).answer.fields.take = '1'; }],
+  ['N85', 'a take skips a number', /was to come after/, record => { take(record, entry => entry.after === 1).answer.fields.take = '9'; }],
+  ['N85', 'a take has no number', /began as take/, record => { delete take(record).answer.fields.take; }],
+  ['N85', 'a whole story has a number', /as no take/, record => { record.signOffs.find(entry => entry.id && !entry.follows && !entry.isTake).answer.fields.take = '1'; }],
+  ['N85', "a take's kill loses its number", /began as take/, record => { delete record.signOffs.find(entry => entry.id && !entry.fields && entry.answer.fields.take).answer.fields.take; }],
+  ['N85', 'the feed has another number', /its editor as/, record => { record.polls.flatMap(poll => poll.items).find(item => item.fields?.take).fields.take = '99'; }],
+  ['N85', "ninjs lacks a take's number", /altIds/, record => { delete record.fetches.find(fetch => fetch.altIds?.take && fetch.text).altIds.take; }],
+  [18, 'a take is refused with no rival', /no cause/, record => { Object.assign(take(record, entry => entry.after === 2), { id: undefined, answer: undefined, acknowledged: undefined, attempts: [], refused: '422', refusedAt: 1e9 }); }],
+  [18, 'a take loses its own headline', /came back as/, record => { delete take(record, entry => entry.ownHeadline).answer.fields.headline; }],
+  ['N86', 'ninjs has another headline for a take', /under the headline/, record => { record.fetches.find(fetch => fetch.altIds?.take && fetch.text).headline = 'Another'; }],
+  [26, 'a route has a purged name', /in the end/, factAbout(26, /names at .* in the end/, 'ZorblattBody')],
+  [26, 'an old disk brings a name back', /old disk/, factAbout(26, /old disk/, 'ZorblattBody')],
+  [26, 'a restore brings a name back', /in a restore/, factAbout(26, /names in a restore/, 'ZorblattBody')],
+  [26, 'a purge loses a kill', /misses/, factAbout(26, /cursor from before the purge/, 'takes: kill')],
+  ['N89', 'purge takes words that still stand', /still stands/, factAbout('N89', /still stands/, 0)],
+  ['N90', 'grep misses a story', /before the purge/, factAbout('N90', /before the purge/, 'trial')],
+  ['N91', 'a new key costs a typist her words', /typed through/, factAbout('N91', /typed through/, '')],
+  ['N92', 'a dropped key still reads', /old key asks/, factAbout('N92', /old key asks/, 200)],
   ...CALL_SPOILERS,
 ];
 
