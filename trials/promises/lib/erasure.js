@@ -7,7 +7,7 @@ const { receive } = require('./delivery');
 const { Host, Laptop, startLaptops } = require('./laptops');
 const { Service, command, quillhouse, run, scratch } = require('./processes');
 const { fact } = require('./record');
-const { Random, each, sha256, sleep, within } = require('./util');
+const { Random, each, range, sha256, sleep, within } = require('./util');
 
 const NAME = 'Zorblatt';
 /** The name has another ending in each kind of place, so that a failure says where it stayed. Routes show these before the purge. */
@@ -64,12 +64,14 @@ class Scene {
     const targets = [`/api/stories?q=${NAME}Body`, '/api/stories?limit=200', '/api/wire', '/api/cluster', '/metrics', ...stories.flatMap(story => PATHS.map(ending => `/api/stories/${story}${ending}`)),
       ...this.signOffs.flatMap(({ story, id }) => ['text', 'html', 'ninjs', 'newsml'].map(what => `/api/stories/${story}/sign-offs/${id}/${what}`))];
     let all = '';
-    for (const target of targets) {
-      const mustAnswer = patience > 0 && !target.endsWith('/edits'); // Only a story's homes give those.
-      const { status, text } = await node.insist(target, {}, mustAnswer ? patience : 0);
-      if (mustAnswer && [0, 503].includes(status)) fact(14, `${node.name} answers ${target} around a purge`, status, 200);
-      all += ` ${text} ${target.includes('?q=') && stories.some(story => text.includes(`"${story}"`)) ? `${NAME}Found` : ''}`;
-    }
+    await each(range(8), async () => {
+      for (let target; (target = targets.pop());) {
+        const mustAnswer = patience > 0 && !target.endsWith('/edits'); // Only a story's homes give those.
+        const { status, text } = await node.insist(target, {}, mustAnswer ? patience : 0);
+        if (mustAnswer && [0, 503].includes(status)) fact(14, `${node.name} answers ${target} around a purge`, status, 200);
+        all += ` ${text} ${target.includes('?q=') && stories.some(story => text.includes(`"${story}"`)) ? `${NAME}Found` : ''}`;
+      }
+    });
     return namesIn(all);
   }
 }
