@@ -4,9 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.protocol.Receipt;
 import org.quillhouse.text.edit.Author;
 
@@ -16,14 +15,39 @@ import org.quillhouse.text.edit.Author;
 ///
 /// An earlier cluster's are kept for good, since a later restore may have only that cluster's key.
 final class Receipts {
+  private static final int MOST_PENDING = 1_024;
+
   private record Source(long issuer, Author author) {}
+
+  /// What is pending of one source.
+  private static final class Candidates {
+    final int steps;
+    @Nullable Receipt highestApplied;
+    @Nullable Receipt latestIfAhead;
+
+    Candidates(int steps) {
+      this.steps = steps;
+    }
+
+    void add(Receipt receipt) {
+      latestIfAhead = receipt.count() > steps ? receipt : null;
+      if (latestIfAhead == null
+          && (highestApplied == null || highestApplied.count() < receipt.count())) {
+        highestApplied = receipt;
+      }
+    }
+  }
 
   private final ToIntFunction<Author> stepsOf;
   private final Map<Source, Receipt> kept = new LinkedHashMap<>();
   private final Map<Source, Receipt> unwritten = new LinkedHashMap<>();
 
-  /// Each author's latest, until the replica has their steps.
+  /// Those that have come since the last [#settle], which is seldom: in a busy story most are
+  /// outdone by their author's next before they are needed. Before them is each author's latest,
+  /// until the replica has their steps.
   private final List<Receipt> pending = new ArrayList<>();
+
+  private int settleAtSize = MOST_PENDING;
 
   /// @param stepsOf how many steps of an author the replica has
   Receipts(ToIntFunction<Author> stepsOf) {
@@ -32,10 +56,8 @@ final class Receipts {
 
   /// Takes the receipts of a delivery, which need not have been applied yet.
   void expect(List<Receipt> receipts) {
-    settle();
-    if (!pending.isEmpty()) {
-      Set<Author> authors = receipts.stream().map(Receipt::author).collect(Collectors.toSet());
-      pending.removeIf(it -> authors.contains(it.author()));
+    if (pending.size() >= settleAtSize) {
+      settle();
     }
     pending.addAll(receipts);
   }
@@ -60,13 +82,24 @@ final class Receipts {
   }
 
   private void settle() {
-    pending.removeIf(receipt -> {
-      boolean isApplied = hasStepsOf(receipt);
-      if (isApplied && raise(kept, receipt)) {
-        raise(unwritten, receipt);
+    var bySource = new LinkedHashMap<Source, Candidates>();
+    for (Receipt receipt : pending) {
+      bySource
+          .computeIfAbsent(
+              new Source(receipt.issuer(), receipt.author()),
+              source -> new Candidates(stepsOf.applyAsInt(source.author())))
+          .add(receipt);
+    }
+    pending.clear();
+    for (Candidates candidates : bySource.values()) {
+      if (candidates.highestApplied != null && raise(kept, candidates.highestApplied)) {
+        raise(unwritten, candidates.highestApplied);
       }
-      return isApplied;
-    });
+      if (candidates.latestIfAhead != null) {
+        pending.add(candidates.latestIfAhead);
+      }
+    }
+    settleAtSize = 2 * pending.size() + MOST_PENDING;
   }
 
   private boolean hasStepsOf(Receipt receipt) {

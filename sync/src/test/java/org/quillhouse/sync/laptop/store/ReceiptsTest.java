@@ -32,6 +32,24 @@ class ReceiptsTest {
     assertThat(receipts.all()).hasSize(4);
   }
 
+  @Test
+  void theSameAreKeptIfNobodyAsksUntilTheEnd() throws IOException {
+    var history = new History();
+    var assembler = new TransactionAssembler(history);
+    var receipts = new Receipts(history::count);
+    List<Receipt> last = List.of();
+    for (Iterator<byte[]> lines = HexFile.read("receipts.hex").iterator(); lines.hasNext(); ) {
+      var head = new ByteReader(lines.next());
+      var ends = history.applyPage(lines.next(), Integer.MAX_VALUE, assembler);
+      receipts.expect(
+          Receipt.allOf(head.readLong(), ends, ValueCodecs.readList(head, ByteReader::readLong)));
+      last = receiptsIn(lines.next());
+      lines.next();
+    }
+
+    assertThat(receipts.all()).hasSize(4).containsExactlyInAnyOrderElementsOf(last);
+  }
+
   private static List<Receipt> receiptsIn(byte[] line) {
     return ValueCodecs.readList(new ByteReader(line), Receipt::read);
   }

@@ -29,6 +29,10 @@ public final class OfflineReporter implements LaptopListener, StoryWatcher {
     this.number = number;
   }
 
+  public int number() {
+    return number;
+  }
+
   public String user() {
     return "reporter-" + number;
   }
@@ -56,7 +60,9 @@ public final class OfflineReporter implements LaptopListener, StoryWatcher {
     /// Each in a new place, so that no two merge into one edit.
     SCATTERED,
     /// In runs, as people type.
-    TYPED
+    TYPED,
+    /// All in one paste.
+    PASTED
   }
 
   public boolean typeOffline(Testbed testbed, LoadRun of, int count) {
@@ -68,14 +74,16 @@ public final class OfflineReporter implements LaptopListener, StoryWatcher {
     story = laptop().open(of.hotStory(0), this).join();
     laptop().offline();
     run = of;
-    keys = count;
+
     var random = testbed.random(user());
     var prose = new ProseGenerator(random);
     List<TypedSplice> typed =
         switch (backlog) {
           case SCATTERED -> BigStory.scatteredKeystrokes(random, prose, story().length(), count);
           case TYPED -> BigStory.keystrokes(random, prose, story().length(), count);
+          case PASTED -> List.of(new TypedSplice(story().length() / 2, 0, prose.next(count), 0));
         };
+    keys = typed.size();
     return CompletableFuture.supplyAsync(() -> type(typed), laptop().thread()).join();
   }
 
