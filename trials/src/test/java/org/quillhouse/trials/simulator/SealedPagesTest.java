@@ -160,6 +160,30 @@ class SealedPagesTest {
   }
 
   @Test
+  void keysPassALargePasteOnItsWayToAReaderOnAGuest() {
+    cluster = new UncheckedCluster(6, 512 << 20);
+    startStory();
+    Server guest =
+        cluster.servers.stream().filter(it -> !it.isHomeOf("hot")).findFirst().orElseThrow();
+    OpenStory read = cluster.laptop("reader", guest, true).open("hot");
+    Laptop typist = cluster.laptop("typist", guest, true);
+    OpenStory typed = typist.open("hot");
+    OpenStory pasted = cluster.laptop("paster", homes().getFirst(), true).open("hot");
+
+    pasted.insert(START.length(), "p".repeat(4_000_000));
+    int keys = 0;
+    while (read.replica().length() < 4_000_000) {
+      typed.insert(keys++, "k");
+      cluster.pass(40);
+      assertThat(read.replica().text(0, keys)).isEqualTo("k".repeat(keys));
+    }
+
+    cluster.pass(2_000);
+    assertThat(keys).isGreaterThan(5);
+    assertThat(read.replica().text()).isEqualTo(pasted.replica().text());
+  }
+
+  @Test
   void aGuestServesANewcomerFromThePagesThatItWasStreamed() {
     cluster = new UncheckedCluster(6, 512 << 20);
     OpenStory desk = startStory();
