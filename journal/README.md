@@ -111,6 +111,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A story is shown before its marks are read, and the editor is a script of its own](decisions/opening-a-formatted-story.md)
 - [What a laptop costs: opening the big story, and watching it](decisions/opening.md)
 - [A crowd that a node could not catch up with](decisions/overload.md)
+- [Reading pages as they come, and showing a crowd's backlogs once](decisions/pages-as-they-come.md)
 - [A snapshot is a list of pages](decisions/pages.md)
 - [A node has several pairs of witnesses, and any one clears it](decisions/pairs-of-witnesses.md)
 - [Passive homes](decisions/passive-homes.md)

@@ -20,4 +20,4 @@ There is no patch. This is what [the bulk merge](../decisions/merging-in-a-worke
 
 ## Java laptops
 
-They already merge in bulk on another thread, and were not changed or profiled.
+They [read pages as they come](../decisions/pages-as-they-come.md), and that entry says why they have no snapshot.

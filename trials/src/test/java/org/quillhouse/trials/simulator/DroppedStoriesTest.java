@@ -64,7 +64,7 @@ class DroppedStoriesTest {
   @Test
   void soAreTheArraysThatAStoryOutgrowsWhileItIsRead() {
     OpenStory story = cluster.laptop("ana", guest, true).open(STORY);
-    typeSeparateLetters(story);
+    pasteAndCorrect(story);
     HeapBudget budget = guest.node.heapBudget();
 
     try (var reads = new HeapLoan(budget)) {
@@ -73,20 +73,21 @@ class DroppedStoriesTest {
         assertThat(reads.tryKeep(text.frozenLogs(), text.keptBytes())).isTrue();
       }
 
-      typeSeparateLetters(story);
+      pasteAndCorrect(story);
 
       assertThat(budget.countedBytes() - HeapBudget.BASE_BYTES - budget.storiesBytes())
-          .as("50,000 spans of 20 bytes, counted once")
-          .isBetween(1_000_000L, 1_400_000L);
+          .as("a bit for each of 1,600,000 steps and a quarter more, counted once")
+          .isBetween(250_000L, 350_000L);
     }
     assertThat(budget.countedBytes() - HeapBudget.BASE_BYTES - budget.storiesBytes())
         .isBetween(0L, 20_000L);
   }
 
-  private void typeSeparateLetters(OpenStory story) {
-    for (int letter = 0; letter < 50_000; letter++) {
-      story.insert(0, "x");
-    }
+  /// A correction makes the node list which of all the steps before it are characters.
+  private void pasteAndCorrect(OpenStory story) {
+    story.insert(0, "x".repeat(1_600_000));
+    story.delete(0, 1);
+    story.insert(0, "y");
     cluster.millisUntil(() -> story.unsaved() == 0);
     cluster.pass(2_000);
   }
