@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
 ///
 /// A node that restarts has five seconds to match the others, and would spend most of them loading
 /// classes. So this starts one node late, in a cluster on loopback that already has edits, while
-/// its JVM records which classes it loads. Then [TrainingLoad] types, so that later JVMs know which
+/// its JVM records which classes it loads. Then [TrainingLoad] types, in calm and through a failure, so that later JVMs know which
 /// methods to compile at once. The cache holds classes and profiles, and no data of that cluster.
 @Command(name = "rehearse", hidden = true)
 final class AotTraining implements Callable<Integer> {
@@ -70,6 +70,7 @@ final class AotTraining implements Callable<Integer> {
         write(cluster, laptops, "ben", returning);
         write(cluster, laptops, "cy", returning);
         trainingLoad.work(cluster.nodes(), Duration.ofSeconds(12));
+        trainingLoad.workThrough(cluster.nodes(), () -> failAndReturn(cluster, cluster.node("n2")));
         TrainingBacklogs.save(cluster);
         new TrainingRequests(cluster, returning).send();
         for (String story : STORIES) {
@@ -89,6 +90,22 @@ final class AotTraining implements Callable<Integer> {
     Files.move(recording, draft, StandardCopyOption.REPLACE_EXISTING);
     Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
     return 0;
+  }
+
+  /// Code that has only ever seen calm is thrown away at the first failure, and compiled again just
+  /// when the node has most to do. So the profiles must have seen one.
+  private static boolean failAndReturn(LocalCluster cluster, Node node) throws InterruptedException {
+    // Laptops dial their standbys within a second and a half.
+    Thread.sleep(2_000);
+    cluster.pause(node);
+    Thread.sleep(500);
+    cluster.resume(node);
+    Thread.sleep(1_000);
+    cluster.kill(node);
+    Thread.sleep(2_000);
+    cluster.start(node);
+    cluster.awaitReady(node);
+    return true;
   }
 
   private static void write(LocalCluster cluster, LaptopsDriver laptops, String user, Node node)

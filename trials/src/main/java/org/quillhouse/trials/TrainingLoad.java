@@ -8,6 +8,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
@@ -32,11 +34,25 @@ final class TrainingLoad {
   /// Types for `time`. Half of the laptops connect to the first of `nodes`, and the rest to all.
   void work(List<Node> nodes, Duration time) throws InterruptedException, ExecutionException {
     long untilNanos = System.nanoTime() + time.toNanos();
+    typeWhile(() -> System.nanoTime() - untilNanos < 0, nodes, /* only= */ true);
+  }
+
+  /// The same until `outages` ends, with laptops that keep a standby and may move.
+  void workThrough(List<Node> nodes, Callable<?> outages)
+      throws InterruptedException, ExecutionException {
+    var task = new FutureTask<>(outages);
+    Thread.startVirtualThread(task);
+    typeWhile(() -> !task.isDone(), nodes, /* only= */ false);
+    task.get();
+  }
+
+  private void typeWhile(BooleanSupplier goesOn, List<Node> nodes, boolean only)
+      throws InterruptedException, ExecutionException {
     var typists = new ArrayList<Callable<Boolean>>();
     for (int i = 0; i < TYPISTS; i++) {
       int number = i;
       Node node = nodes.get(i < TYPISTS / 2 ? 0 : i % nodes.size());
-      typists.add(() -> typeUntil(untilNanos, number, node));
+      typists.add(() -> type(goesOn, number, node, only));
     }
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Future<Boolean> typist : threads.invokeAll(typists)) {
@@ -45,12 +61,12 @@ final class TrainingLoad {
     }
   }
 
-  private boolean typeUntil(long untilNanos, int number, Node node) throws InterruptedException {
+  private boolean type(BooleanSupplier goesOn, int number, Node node, boolean only) throws InterruptedException {
     var random = new SplittableRandom(number);
     String user = "extra-" + number;
     String token = cluster.token(user, "reporter");
-    laptops.call(user, "start", "token", token, "servers", List.of(node.url()), "only", true);
-    while (System.nanoTime() - untilNanos < 0) {
+    laptops.call(user, "start", "token", token, "servers", List.of(node.url()), "only", only);
+    while (goesOn.getAsBoolean()) {
       boolean busy = number % 3 == 0;
       String story =
           busy ? "busy-" + random.nextInt(BUSY_STORIES) : "quiet-" + random.nextInt(QUIET_STORIES);
