@@ -23,8 +23,9 @@ import picocli.CommandLine.Parameters;
 ///
 /// A node that restarts has five seconds to match the others, and would spend most of them loading
 /// classes. So this starts one node late, in a cluster on loopback that already has edits, while
-/// its JVM records which classes it loads. Then [TrainingLoad] types, in calm and through a failure, so that later JVMs know which
-/// methods to compile at once. The cache holds classes and profiles, and no data of that cluster.
+/// its JVM records which classes it loads. Then [TrainingLoad] types, in calm and through a
+/// failure, so that later JVMs know which methods to compile at once. The cache holds classes and
+/// profiles, and no data of that cluster.
 @Command(name = "rehearse", hidden = true)
 final class AotTraining implements Callable<Integer> {
   private static final List<String> STORIES =
@@ -94,7 +95,8 @@ final class AotTraining implements Callable<Integer> {
 
   /// Code that has only ever seen calm is thrown away at the first failure, and compiled again just
   /// when the node has most to do. So the profiles must have seen one.
-  private static boolean failAndReturn(LocalCluster cluster, Node node) throws InterruptedException {
+  private static boolean failAndReturn(LocalCluster cluster, Node node)
+      throws InterruptedException {
     // Laptops dial their standbys within a second and a half.
     Thread.sleep(2_000);
     cluster.pause(node);

@@ -61,7 +61,8 @@ final class TrainingLoad {
     }
   }
 
-  private boolean type(BooleanSupplier goesOn, int number, Node node, boolean only) throws InterruptedException {
+  private boolean type(BooleanSupplier goesOn, int number, Node node, boolean only)
+      throws InterruptedException {
     var random = new SplittableRandom(number);
     String user = "extra-" + number;
     String token = cluster.token(user, "reporter");

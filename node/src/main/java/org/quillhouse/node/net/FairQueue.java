@@ -50,6 +50,8 @@ public final class FairQueue {
   private long lastTurnNanos;
   private long unseenNanos;
   private boolean leftWaiting;
+  private boolean isPaused;
+  private long resumedAtNanos;
   private volatile boolean isStarting;
 
   public FairQueue() {
@@ -58,11 +60,18 @@ public final class FairQueue {
 
   FairQueue(LongSupplier nanos) {
     this.nanos = nanos;
+    resumedAtNanos = nanos.getAsLong();
   }
 
   /// Any thread may call it.
   public void setStarting(boolean starting) {
     isStarting = starting;
+  }
+
+  /// While it is paused, messages only queue, and their wait is not reported as a delay.
+  public void setPaused(boolean paused) {
+    isPaused = paused;
+    resumedAtNanos = nanos.getAsLong();
   }
 
   /// Has `listener` told, in each loop turn with messages, how many milliseconds the first user in
@@ -90,12 +99,13 @@ public final class FairQueue {
   }
 
   boolean isIdle() {
-    return queue.isEmpty();
+    return queue.isEmpty() || isPaused;
   }
 
   /// How long the user at the head of the queue, which is not empty, has waited.
   long firstWaitNanos() {
-    return nanos.getAsLong() - queue.sequencedValues().getFirst().sinceNanos();
+    long now = nanos.getAsLong();
+    return Math.min(now - queue.sequencedValues().getFirst().sinceNanos(), now - resumedAtNanos);
   }
 
   /// Notes how long a turn of the loop took. Messages wait that long in their sockets, unseen.
@@ -106,6 +116,9 @@ public final class FairQueue {
   }
 
   void serve() {
+    if (isPaused) {
+      return;
+    }
     long start = nanos.getAsLong();
     if (!queue.isEmpty() || unseenNanos > LONG_TURN_NANOS) {
       onDelay.accept(Math.max(queue.isEmpty() ? 0 : firstWaitNanos(), unseenNanos) / 1_000_000);

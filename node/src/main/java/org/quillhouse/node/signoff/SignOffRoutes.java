@@ -58,6 +58,7 @@ public final class SignOffRoutes implements Feature {
   private final FeedAfterRebuilds feeds;
   private final Customers customers;
   private final IntSupplier polls;
+  private final Urgency urgency;
 
   private final EmbargoClock clock;
   private final TextRenderer renderer;
@@ -87,7 +88,9 @@ public final class SignOffRoutes implements Feature {
       ArchivedStories archived,
       AccessLists accessLists,
       Customers customers,
-      IntSupplier polls) {
+      IntSupplier polls,
+      Urgency urgency) {
+    this.urgency = urgency;
     this.accessLists = accessLists;
     this.customers = customers;
     this.polls = polls;
@@ -158,10 +161,9 @@ public final class SignOffRoutes implements Feature {
     SignOffRequest signOffRequest = SignOffRequest.parse(request.body());
     if (signOffRequest.kind().hasWords()) {
       request.require(UserAction.SIGN_OFF);
+      return signingWords.serve(request, () -> sign(signOffRequest, request));
     }
-    ConcurrencyLimit concurrencyLimit =
-        signOffRequest.kind().hasWords() ? signingWords : holdsAndKills;
-    return concurrencyLimit.serve(request, () -> sign(signOffRequest, request));
+    return holdsAndKills.serve(request, () -> urgency.during(() -> sign(signOffRequest, request)));
   }
 
   private ApiResponse sign(SignOffRequest signOffRequest, ApiRequest request)

@@ -68,6 +68,25 @@ final class FairQueueTest {
     assertThat(delays).containsExactly(300L, 300L, 200L, 200L);
   }
 
+  @Test
+  void aPausedQueueServesNobodyAndDoesNotCountThePauseAsADelay() {
+    var queue = new FairQueue(() -> nowNanos);
+    var delays = new ArrayList<Long>();
+    queue.reportDelayTo(delays::add);
+    queue.join(new ReturningLaptop());
+
+    queue.setPaused(true);
+    queue.serve();
+    assertThat(nowNanos).as("the time spent on laptops").isZero();
+    assertThat(queue.isIdle()).as("whether the loop may sleep").isTrue();
+
+    nowNanos += 500_000_000;
+    queue.setPaused(false);
+    queue.serve();
+    assertThat(nowNanos).isGreaterThan(500_000_000);
+    assertThat(delays).containsExactly(0L);
+  }
+
   private int slowTurnsToServeALaptop(boolean isStarting) {
     var queue = new FairQueue(() -> nowNanos);
     queue.setStarting(isStarting);

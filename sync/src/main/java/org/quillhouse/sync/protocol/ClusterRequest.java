@@ -33,6 +33,10 @@ public sealed interface ClusterRequest extends Request.FromNode {
 
   record ShardDigest(int shard, long digest) {}
 
+  /// The sender now has so many holds and kills under way, which an overloaded node lets pass its
+  /// laptops' messages. It has no answer.
+  record MakeWay(int underWay) implements ClusterRequest {}
+
   /// Has the node send [Reply.SignedOff] to its laptops that have the story open.
   record TellSignedOff(String story) implements ClusterRequest {}
 

@@ -15,6 +15,7 @@ import org.quillhouse.sync.protocol.ClusterRequest.FetchRange;
 import org.quillhouse.sync.protocol.ClusterRequest.Greet;
 import org.quillhouse.sync.protocol.ClusterRequest.Handover;
 import org.quillhouse.sync.protocol.ClusterRequest.ListBucket;
+import org.quillhouse.sync.protocol.ClusterRequest.MakeWay;
 import org.quillhouse.sync.protocol.ClusterRequest.Note;
 import org.quillhouse.sync.protocol.ClusterRequest.Register;
 import org.quillhouse.sync.protocol.ClusterRequest.ShardDigest;
@@ -38,6 +39,7 @@ final class ClusterRequestCodec {
   private static final int TELL_SIGNED_OFF = 40;
   private static final int NOTE = 41;
   private static final int COVER = 42;
+  private static final int MAKE_WAY = 43;
   private static final int ASK_FOR_NEWS = 60;
   private static final int FETCH_RANGE = 70;
 
@@ -58,6 +60,7 @@ final class ClusterRequestCodec {
         out.writeByte(TELL_CLOCKS);
         ValueCodecs.writeClocks(out, reading);
       }
+      case MakeWay(int underWay) -> begin(out, MAKE_WAY, underWay);
       case AskForNews(long ticket) -> begin(out, ASK_FOR_NEWS, ticket);
       case Compare(var shards) -> {
         out.writeByte(COMPARE);
@@ -131,6 +134,7 @@ final class ClusterRequestCodec {
               in.readVarint(),
               ValueCodecs.readProgress(in));
       case TELL_CLOCKS -> new TellClocks(ValueCodecs.readClocks(in));
+      case MAKE_WAY -> new MakeWay(in.readInt());
       case ASK_FOR_NEWS -> new AskForNews(in.readVarint());
       case COMPARE -> new Compare(readList(in, _ -> new ShardDigest(readShard(in), in.readLong())));
       case LIST_BUCKET ->

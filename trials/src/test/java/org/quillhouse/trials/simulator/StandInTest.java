@@ -132,6 +132,22 @@ class StandInTest {
     return desk.type(6_000).seenMillis();
   }
 
+  /// Its laptops are told of the overload only with their next answer, and insist until then.
+  @Test
+  void anOverloadedNodeDoesNotStandInForAPeerThatIsOnlySlowToo() {
+    settle(cluster.servers);
+    List<Server> others = cluster.servers.stream().filter(it -> !rack(1).contains(it)).toList();
+    for (int millis = 0; millis < 1_000; millis += 10) {
+      others.forEach(server -> server.node.onQueueingDelay(600));
+      cluster.pass(10);
+    }
+
+    cluster.servers.forEach(server -> server.stallWritesFor(300));
+    desk.type(300);
+
+    assertThat(others).allMatch(server -> server.node.meter(Meter.STANDBY_OFFERS_TOTAL) == 0);
+  }
+
   @Test
   void whileAllIsWellNoStandbyDoesAnything() {
     settle(cluster.servers);

@@ -289,6 +289,7 @@ final class UncheckedCluster {
     final Member member;
     final Node node;
     int diskReads;
+    boolean isYielding;
     int largestValueWritten;
     private long stalledUntilMillis;
     final SimHost host;
@@ -402,6 +403,11 @@ final class UncheckedCluster {
 
     @Override
     public void onSaved(long waitedMillis) {}
+
+    @Override
+    public void onYielding(boolean yielding) {
+      isYielding = yielding;
+    }
 
     @Override
     public void onFailure(String reason) {

@@ -215,7 +215,8 @@ public final class FailureDetector {
     if (millis - roundTripMillis >= RESEND_MILLIS && askedAtMillis >= heldUpUntilMillis) {
       boolean recurs = isDistrusted() || askedAtMillis < heldUpUntilMillis + LEAST_DISTRUST_MILLIS;
       heldUpUntilMillis = clock.nowMillis();
-      if (recurs && !context.isShortOfTime()) {
+      // On a busy node the answers may only have waited for this one.
+      if (recurs && !context.isShortOfTime() && !context.isBusy()) {
         distrust();
       }
     }

@@ -16,6 +16,7 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
@@ -195,6 +196,16 @@ public final class NodeContext {
   /// Whether the node is near its limit, and should do no work that is only a precaution.
   public boolean isShortOfTime() {
     return slackMillis() >= SHORT_OF_TIME_MILLIS;
+  }
+
+  /// Whether the node is telling its laptops to be patient.
+  public boolean isBusy() {
+    return meters.get(Meter.OFFER_GAP_MILLIS) > 0;
+  }
+
+  /// Whether the node has lately had more work than it could do.
+  public boolean isOverloaded() {
+    return meters.get(Meter.OFFER_GAP_MILLIS) > Protocol.LEAST_GAP_MILLIS;
   }
 
   /// Encodes with the node's one buffer, so that a message costs one array.

@@ -13,6 +13,9 @@ public interface NodeListener {
   /// The node's beat now leaves at least this long between the starts of two turns of its loop.
   default void onBeat(long turnNanos) {}
 
+  /// Laptops' messages are to be left waiting from now on, or no longer.
+  default void onYielding(boolean isYielding) {}
+
   /// The node has stopped for good, because its disk failed or stayed stuck (R4). The process
   /// should leave the cluster, so that it is replaced.
   void onFailure(String reason);

@@ -32,6 +32,7 @@ public final class Beat {
   private final RecentRate workMillis = new RecentRate(400);
   private boolean isFull;
   private boolean isBusy;
+  private boolean isShedding;
   private int millis;
 
   /// Its length, or 0 if there is none.
@@ -55,6 +56,11 @@ public final class Beat {
     return isBusy;
   }
 
+  /// A thread that has room only because all laptops are being slowed still counts as full.
+  void setShedding(boolean shedding) {
+    isShedding = shedding;
+  }
+
   double offersASecond() {
     return offers.perSecond();
   }
@@ -75,6 +81,6 @@ public final class Beat {
     isFull = isLoaded && percent > (isFull ? FULL_UNTIL_PERCENT : FULL_FROM_PERCENT);
     isBusy = isLoaded && percent > (isBusy ? BUSY_UNTIL_PERCENT : BUSY_FROM_PERCENT);
     int forKeys = Math.clamp(Math.round(keys / KEYS_A_SECOND_PER_MILLI), LEAST_MILLIS, MOST_MILLIS);
-    millis = isFull ? FULL_MILLIS : isLoaded ? forKeys : 0;
+    millis = isFull || isShedding ? FULL_MILLIS : isLoaded ? forKeys : 0;
   }
 }

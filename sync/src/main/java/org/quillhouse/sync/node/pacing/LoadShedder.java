@@ -7,8 +7,9 @@ import org.quillhouse.sync.protocol.Protocol;
 ///
 /// **Only a standing queue is load**, as in CoDel. Laptops' messages must have waited over 25 ms,
 /// without a break, for half a second in which the node ran. So the queue that a pause leaves is
-/// worked off, and slows nobody afterwards. The gap then doubles each quarter of a second while the
-/// queue stands, and halves as fast once it does not.
+/// worked off, and slows nobody afterwards. The gap then changes the faster, the farther the wait
+/// is from those 25 ms. From 100 ms it doubles each quarter of a second, and with no wait it halves
+/// as fast.
 ///
 /// **A story's gap is in proportion to its laptops here**, so each story gets the same share of the
 /// node. The most crowded is slowed first, and the others only if that was not enough.
@@ -21,6 +22,11 @@ public final class LoadShedder {
   private static final int FEW_OFFERS_A_SECOND = 250;
   private static final int STANDING_MILLIS = 500;
   private static final double DOUBLING_MILLIS = 250;
+  private static final double SMOOTHING_MILLIS = 150;
+
+  /// The gap grows at its full speed from so many times the target.
+  private static final int FULL_SPEED_FROM = 4;
+
   private static final int FIRST_GAP_MILLIS = 100;
   private static final int MAX_GAP_MILLIS = 1_500;
   private static final int MAX_BATCH_MILLIS = 500;
@@ -40,11 +46,13 @@ public final class LoadShedder {
   private double gapMillisPerLaptop;
   private int mostLaptops = 1;
   private long stoodMillis;
+  private long offersWhileStood;
   private long busyUntilMillis;
   private long overloadedUntilMillis;
   private boolean isBusy;
   private boolean hasFewOffers = true;
   private long delayMillis;
+  private double smoothedMillis;
   private long sampledAtMillis;
   private boolean sampledSinceTick;
 
@@ -65,6 +73,16 @@ public final class LoadShedder {
     return gapMillis(mostLaptops);
   }
 
+  /// Whether the node is not only busy, but has lately had more work than it could do.
+  public boolean isOverloaded() {
+    return longestGapMillis() > Protocol.LEAST_GAP_MILLIS;
+  }
+
+  /// Whether even a story with one laptop is slowed.
+  boolean slowsEveryStory() {
+    return gapMillisPerLaptop >= GRAIN_MILLIS;
+  }
+
   /// How long to batch for such a story's readers. Deliveries cost more than offers, so they merge
   /// too.
   public int batchMillis(int laptops) {
@@ -76,9 +94,10 @@ public final class LoadShedder {
     return delayMillis;
   }
 
-  /// An offer has come, while the node is busy, for a story with this many `laptops` here.
+  /// An offer has come, for a story with this many `laptops` here, or 0 unless the node is busy.
   public void onOffer(int laptops) {
     mostLaptops = Math.max(mostLaptops, laptops);
+    offersWhileStood++;
   }
 
   /// @param latestMillis how long a user's message has lately waited for its turn
@@ -87,16 +106,19 @@ public final class LoadShedder {
     long elapsedMillis =
         Math.min(nowMillis - sampledAtMillis, Math.max(LONGEST_STEP_MILLIS, standingMillis));
     stoodMillis = standingMillis > TARGET_DELAY_MILLIS ? stoodMillis + elapsedMillis : 0;
-    boolean wouldAGapHelp =
-        standingMillis > (hasFewOffers ? FEW_OFFERS_TARGET_DELAY_MILLIS : TARGET_DELAY_MILLIS);
-    double factor = StrictMath.pow(2, elapsedMillis / DOUBLING_MILLIS);
-    if (wouldAGapHelp && (gapMillisPerLaptop > 0 || stoodMillis >= STANDING_MILLIS)) {
-      double first = (double) FIRST_GAP_MILLIS / mostLaptops;
+    offersWhileStood = stoodMillis == 0 ? 0 : offersWhileStood;
+    smoothedMillis +=
+        (standingMillis - smoothedMillis) * Math.min(1, elapsedMillis / SMOOTHING_MILLIS);
+    int targetMillis = targetMillis();
+    boolean wouldAGapHelp = standingMillis > targetMillis;
+    if (gapMillisPerLaptop > 0) {
+      double doublings = speedAt(smoothedMillis / targetMillis) * elapsedMillis / DOUBLING_MILLIS;
       gapMillisPerLaptop =
-          gapMillisPerLaptop == 0 ? first : Math.min(gapMillisPerLaptop * factor, MAX_GAP_MILLIS);
-    } else {
-      gapMillisPerLaptop /= factor;
+          Math.min(gapMillisPerLaptop * StrictMath.pow(2, doublings), MAX_GAP_MILLIS);
       gapMillisPerLaptop *= gapMillisPerLaptop * mostLaptops < GRAIN_MILLIS ? 0 : 1;
+    } else if (wouldAGapHelp && stoodMillis >= STANDING_MILLIS) {
+      gapMillisPerLaptop =
+          (double) Math.clamp(standingMillis, FIRST_GAP_MILLIS, MAX_GAP_MILLIS) / mostLaptops;
     }
     if (stoodMillis >= BUSY_AFTER_MILLIS) {
       busyUntilMillis = nowMillis + BUSY_FOR_MILLIS;
@@ -109,6 +131,22 @@ public final class LoadShedder {
     delayMillis = latestMillis;
     sampledAtMillis = nowMillis;
     sampledSinceTick = true;
+  }
+
+  private int targetMillis() {
+    // The average over seconds is too slow for an overload that has only just begun.
+    boolean haveManyCome =
+        stoodMillis >= STANDING_MILLIS
+            && 1_000 * offersWhileStood >= FEW_OFFERS_A_SECOND * stoodMillis;
+    return hasFewOffers && !haveManyCome ? FEW_OFFERS_TARGET_DELAY_MILLIS : TARGET_DELAY_MILLIS;
+  }
+
+  /// How fast the gap grows, from -1 to 1, when the wait is so many times its target. A laptop
+  /// hears of a gap only with its next answer, so near the target any haste would overshoot.
+  private static double speedAt(double times) {
+    return times > 1
+        ? Math.min(1, (times - 1) / (FULL_SPEED_FROM - 1))
+        : -(1 - times) * (1 - times);
   }
 
   /// The node is busy, whether or not a queue stands.

@@ -241,6 +241,10 @@ final class Standbys {
 
   void onInsisted(LaptopSubscriber subscriber) {
     Standby standby = Objects.requireNonNull(standbys.get(subscriber));
+    if (context.isOverloaded() && standby.ownNode != null && !standby.ownNode.wasSilent()) {
+      // The key is probably only in a queue there, and would be in one here too.
+      return;
+    }
     insistedAtMillis = clock.nowMillis();
     standby.insistedAtMillis = insistedAtMillis;
     takeOffer(standby);

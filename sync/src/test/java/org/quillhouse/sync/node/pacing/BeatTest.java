@@ -13,6 +13,16 @@ class BeatTest {
   private int busyPercent;
 
   @Test
+  void aNodeThatIsSlowingAllItsLaptopsKeepsTheLongestBeatThoughItsThreadHasRoom() {
+    var shedding = new Beat();
+    shedding.setShedding(true);
+
+    shedding.tick(100, 0, 0, 0);
+
+    assertThat(shedding.millis()).isEqualTo(40);
+  }
+
+  @Test
   void aLightlyLoadedNodeWaitsForNothing() {
     load(10_000, 700, 230);
 

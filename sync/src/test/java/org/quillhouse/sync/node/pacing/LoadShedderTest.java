@@ -105,6 +105,26 @@ class LoadShedderTest {
     assertThat(shedder.longestGapMillis()).isZero();
   }
 
+  @Test
+  void aWaitThatIsOnlyALittleTooLongOpensOnlyASmallGap() {
+    queueFor(2_000, 30);
+
+    assertThat(shedder.gapMillis(SMALL_STORY)).isBetween(100, 200);
+  }
+
+  @Test
+  void aSuddenOverloadIsShedBeforeTheAverageOfOffersHasRisen() {
+    shedder.tick(nowMillis, 0);
+
+    for (int passed = 0; passed < 1_000; passed += 2) {
+      nowMillis += 2;
+      shedder.onOffer(SMALL_STORY);
+      shedder.onQueueingDelay(nowMillis, 200);
+    }
+
+    assertThat(shedder.gapMillis(SMALL_STORY)).isGreaterThan(500);
+  }
+
   private void queueFor(int millis, int delayMillis) {
     for (int passed = 0; passed < millis; passed += 10) {
       nowMillis += 10;

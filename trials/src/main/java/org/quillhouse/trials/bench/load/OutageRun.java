@@ -224,6 +224,11 @@ public final class OutageRun {
         }
       }
     }
+    // One process stands for thousands of laptops, whose sockets all end at once.
+    measurements.add(
+        name + ", the generator's worst lateness meanwhile",
+        "ms",
+        latencies.of(dueIn(false, from, outage.back())).late().worst());
     Predicate<String> failed = outage.nodes()::contains;
     measurements.add(name + ", moves off it", "", latencies.moves(failed, from, outage.back()));
     measurements.add(
