@@ -434,6 +434,7 @@ final class Subscription implements NodeConnection.Stream {
       case ReplicationReply.Report _,
           ReplicationReply.Votes _,
           ReplicationReply.Flush _,
+          ReplicationReply.Stale _,
           ReplicationReply.Dated _,
           ReplicationReply.SavedPage _,
           ReplicationReply.AccessRecords _,

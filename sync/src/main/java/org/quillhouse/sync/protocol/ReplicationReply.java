@@ -63,6 +63,9 @@ public sealed interface ReplicationReply extends Reply.ToNodeOnSubscription {
       int subscriptionId, long placement, boolean pledged, boolean provisional, List<Vote> votes)
       implements ReplicationReply {}
 
+  /// This home has not taken a [ReplicationRequest.ForwardAhead] of this author's keys.
+  record Stale(int subscriptionId, Author author) implements ReplicationReply {}
+
   /// This home has just sent a batch to a large audience, and the other node should send its own
   /// now. While the typing goes on, another follows in about `periodMillis`. It is only advice.
   record Flush(int subscriptionId, int periodMillis) implements ReplicationReply {}

@@ -27,6 +27,7 @@ final class ReplicationReplyCodec {
   private static final int REPORT = 84;
   private static final int DATED = 85;
   private static final int FLUSH = 86;
+  private static final int STALE = 87;
   private static final int SAVED_PAGE = 100;
 
   private static final int ACCESS_RECORDS = 110;
@@ -62,6 +63,10 @@ final class ReplicationReplyCodec {
         out.writeBoolean(votes.pledged());
         out.writeBoolean(votes.provisional());
         writeList(out, votes.votes(), ValueCodecs::writeVote);
+      }
+      case ReplicationReply.Stale(int subscriptionId, var author) -> {
+        begin(out, STALE, subscriptionId);
+        out.writeAuthor(author);
       }
       case Flush(int subscriptionId, int periodMillis) -> {
         begin(out, FLUSH, subscriptionId);
@@ -117,6 +122,7 @@ final class ReplicationReplyCodec {
               readList(in, ByteReader::readAuthor));
       case SAVED_PAGE -> new SavedPage(in.readInt(), ValueCodecs.readVote(in), in.readBytes());
       case DATED -> new Dated(in.readInt(), ValueCodecs.readDated(in));
+      case STALE -> new ReplicationReply.Stale(in.readInt(), in.readAuthor());
       case FLUSH -> new Flush(in.readInt(), in.readInt());
       case ACCESS_RECORDS -> new ReplicationReply.AccessRecords(in.readInt(), in.readBytes());
       default -> throw new MalformedException("unknown kind of reply: " + tag);

@@ -12,6 +12,21 @@ public sealed interface ReplicationRequest extends Request.FromNodeOnSubscriptio
   /// @param checksum the sender's, of the author's steps up to the batch's end
   record Forward(int subscriptionId, byte[] batch, long checksum) implements ReplicationRequest {}
 
+  /// A [Forward] of keys that the sender has not taken yet, since it waits for news (R9). The
+  /// receiver takes them only if it has none: no order since `heardMillis`, and no sign that the
+  /// sender was suspended. Otherwise it answers [ReplicationReply.Stale].
+  ///
+  /// @param heardMillis the receiver's own machine clock, as the sender last heard it
+  /// @param withinMillis the most that this clock can have advanced since, if the sender has missed
+  ///   no time
+  record ForwardAhead(Forward forward, long heardMillis, int withinMillis)
+      implements ReplicationRequest {
+    @Override
+    public int subscriptionId() {
+      return forward.subscriptionId();
+    }
+  }
+
   /// Says that two homes have voted for these steps, and asks the receiver to pledge them (R5).
   ///
   /// @param batch standalone: the steps themselves, if the receiver may have others, and then there

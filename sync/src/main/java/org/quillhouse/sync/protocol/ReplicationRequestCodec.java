@@ -30,6 +30,7 @@ final class ReplicationRequestCodec {
   private static final int PACE = 87;
   private static final int NEEDED = 88;
   private static final int ANNOUNCE = 89;
+  private static final int FORWARD_AHEAD = 90;
 
   private static final int ACCESS_RECORDS = 110;
 
@@ -51,6 +52,13 @@ final class ReplicationRequestCodec {
         begin(out, FORWARD, subscriptionId);
         out.writeBytes(batch);
         out.writeLong(checksum);
+      }
+      case ReplicationRequest.ForwardAhead(Forward forward, long heardMillis, int withinMillis) -> {
+        begin(out, FORWARD_AHEAD, forward.subscriptionId());
+        out.writeBytes(forward.batch());
+        out.writeLong(forward.checksum());
+        out.writeLong(heardMillis);
+        out.writeVarint(withinMillis);
       }
       case TellSaved(int subscriptionId, var saved) -> {
         begin(out, TELL_SAVED, subscriptionId);
@@ -95,6 +103,11 @@ final class ReplicationRequestCodec {
               in.readInt(), in.readLong(), readList(in, ValueCodecs::readVote), in.readBytes());
       case TELL_SAVED -> new TellSaved(in.readInt(), readList(in, ValueCodecs::readVote));
       case FORWARD -> new Forward(in.readInt(), in.readBytes(), in.readLong());
+      case FORWARD_AHEAD ->
+          new ReplicationRequest.ForwardAhead(
+              new Forward(in.readInt(), in.readBytes(), in.readLong()),
+              in.readLong(),
+              in.readInt());
       case QUARANTINE -> new Quarantine(in.readInt(), in.readAuthor());
       case EDITOR -> new Editor(in.readInt(), in.readString());
       case PROBE -> new Probe(in.readInt(), in.readVarint(), in.readBoolean());

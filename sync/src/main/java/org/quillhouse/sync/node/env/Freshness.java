@@ -11,7 +11,7 @@ import org.quillhouse.sync.protocol.ClockReading;
 /// more proof. Any thread may call this.
 public final class Freshness {
   /// A smaller gain is ignored, until several add up. Every promised age has this much to spare.
-  static final int TOLERANCE_MILLIS = 50;
+  public static final int TOLERANCE_MILLIS = 50;
 
   private final Clock clock;
   private final PeerClocks peerClocks;

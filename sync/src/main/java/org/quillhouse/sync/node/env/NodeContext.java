@@ -50,6 +50,7 @@ public final class NodeContext {
   private final ReceiptSigner signer;
   private final Map<Long, ReceiptSigner> signersByIssuer = new HashMap<>();
   private final Clock realClock;
+  private long ordersToldMillis = Long.MIN_VALUE;
   private boolean wasRebuilt;
   private volatile Map<Integer, Long> lastRebuilds = Map.of();
   private final Clock clock = new StoppingClock();
@@ -169,6 +170,18 @@ public final class NodeContext {
 
   public Freshness freshness() {
     return freshness;
+  }
+
+  /// This node has just learned of some order, such as a revocation, or has told all others of it.
+  public void onOrdersTold() {
+    ordersToldMillis = realClock.machineMillis();
+  }
+
+  /// Whether a node lacks no order and has missed no time, if it has heard this node's machine
+  /// clock at `heardMillis`, and believes that to be at most `withinMillis` ago (R9).
+  public boolean hasNoNewsSince(long heardMillis, int withinMillis) {
+    long sinceMillis = realClock.machineMillis() - heardMillis;
+    return ordersToldMillis < heardMillis && 0 <= sinceMillis && sinceMillis <= withinMillis;
   }
 
   public JointStart jointStart() {

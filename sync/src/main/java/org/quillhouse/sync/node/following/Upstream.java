@@ -229,6 +229,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
         owesRelay |= refusal.retryable();
         story.requestTicks();
       }
+      case ReplicationReply.Stale stale -> onStale(stale.author());
       case Reply.Reopen _ -> reopen();
       case Reply.Homes _,
           Reply.Saved _,
@@ -251,6 +252,14 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     if (isHome() && state != State.CLOSED) {
       peer.send(new ReplicationRequest.Forward(subscriptionId, batch, checksum));
     }
+  }
+
+  boolean takesKeysAhead(long nowMillis) {
+    return state == State.REPORTED && inSync && peer.takesKeysAhead(nowMillis);
+  }
+
+  void offerAhead(byte[] batch, long checksum, long nowMillis) {
+    peer.sendAhead(new ReplicationRequest.Forward(subscriptionId, batch, checksum), nowMillis);
   }
 
   /// Offers those of `edits` that the home has not voted for, or does so once the connection has
@@ -400,6 +409,16 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     return owesRelay || download.isParked() || proof.isRepairing();
   }
 
+  /// Keys that this node has taken meanwhile are forwarded now, and the others once it takes them.
+  private void onStale(Author author) {
+    peer.onStale();
+    upstreams.forgetWhatWentAhead();
+    AuthorProgress progress = story.replica().find(author);
+    if (progress != null && progress.saved() < progress.applied()) {
+      relay(progress.unsavedUpTo(progress.applied()));
+    }
+  }
+
   private void onVotes(ReplicationReply.Votes durable) {
     if (isHome() && durable.placement() == story.shard().fingerprint()) {
       writeQuorum.setProvisional(slot, durable.provisional());
@@ -465,6 +484,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
 
   private void forgetSubscription() {
     state = State.CLOSED;
+    upstreams.forgetWhatWentAhead();
     lastReport = null;
     download.onUnsubscribed();
     if (isHome()) {

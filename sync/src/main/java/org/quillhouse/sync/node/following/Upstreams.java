@@ -33,6 +33,10 @@ public final class Upstreams {
   private static final int AUTHORS_PER_MILLI_BETWEEN_PROBES = 64;
 
   private static final int ASK_AGAIN_MILLIS = 300;
+
+  /// Keys whose news took longer than this are forwarded again, since something is amiss.
+  private static final int AHEAD_MILLIS = 250;
+
   private static final int ELSEWHERE_MILLIS = 1_000;
   private static final byte[] NO_STEPS = {};
   private static final long NEVER = Long.MAX_VALUE;
@@ -55,6 +59,7 @@ public final class Upstreams {
   private long probedMillis;
   private long askedMillis;
   private long toldNeedMillis = Long.MIN_VALUE / 2;
+  private long forgotMillis = Long.MIN_VALUE;
   private boolean wasSlow;
   private long accessAsOfMillis = Long.MIN_VALUE;
   private long withoutQuorumSinceMillis = NEVER;
@@ -144,6 +149,33 @@ public final class Upstreams {
 
   public void offer(List<Edit> edits) {
     EditLists.cutByAuthor(edits).forEach(part -> offer(Batch.encode(part), part.getLast()));
+  }
+
+  /// Whether both other homes can take a key that this one has yet to take.
+  public boolean takeKeysAhead(long nowMillis) {
+    return story.isHome()
+        && probeIsSent
+        && upstreams.size() == 2
+        && upstreams.getFirst().takesKeysAhead(nowMillis)
+        && upstreams.getLast().takesKeysAhead(nowMillis);
+  }
+
+  /// Only if they [#takeKeysAhead].
+  public void offerAhead(CheckedBatch keys, long nowMillis) {
+    byte[] batch = keys.batch();
+    long checksum = story.replica().checksumWith(keys);
+    upstreams.getFirst().offerAhead(batch, checksum, nowMillis);
+    upstreams.getLast().offerAhead(batch, checksum, nowMillis);
+    keys.markSentAhead(nowMillis);
+  }
+
+  /// Whether the other homes have been sent these keys lately, and have turned none down since.
+  public boolean wentAhead(CheckedBatch keys, long nowMillis) {
+    return keys.sentAheadMillis() > Math.max(forgotMillis, nowMillis - AHEAD_MILLIS);
+  }
+
+  void forgetWhatWentAhead() {
+    forgotMillis = clock.nowMillis();
   }
 
   public void offer(CheckedBatch whole) {

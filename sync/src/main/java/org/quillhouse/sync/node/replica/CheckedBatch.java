@@ -42,6 +42,8 @@ public final class CheckedBatch {
   /// What spares the node's thread a look at each of a page's edits.
   record Page(DecodedPage rows, PageNeeds needs) {}
 
+  private long sentAheadMillis = Long.MIN_VALUE;
+
   private CheckedBatch(List<Edit> edits, @Nullable MeasuredParts parts, @Nullable Page page) {
     this.edits = edits;
     this.parts = parts;
@@ -99,6 +101,15 @@ public final class CheckedBatch {
   /// Only of a batch that [#isWhole].
   public MeasuredParts parts() {
     return Objects.requireNonNull(parts);
+  }
+
+  /// When it went to the other homes before this node had taken it, or else the least of all times.
+  public long sentAheadMillis() {
+    return sentAheadMillis;
+  }
+
+  public void markSentAhead(long nowMillis) {
+    sentAheadMillis = nowMillis;
   }
 
   public Author author() {

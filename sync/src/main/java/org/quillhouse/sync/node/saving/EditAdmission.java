@@ -105,6 +105,20 @@ final class EditAdmission {
     story.settle();
   }
 
+  /// Forwards a laptop's keys if nothing stands in their way but the news that they wait for (R9).
+  /// They are offered again once it has come.
+  void offerAhead(LaptopSender laptop, CheckedBatch keys) {
+    if (keys.isWhole()
+        && sync.isInSync()
+        && replica.quarantined().isEmpty()
+        && replica.count(keys.author()) > 0
+        && !limits.isFullFor(laptop)
+        && !limits.lacksMemoryFor(laptop, keys.edits())
+        && isPlain(laptop, keys, 0)) {
+      forwarder.forwardAhead(keys);
+    }
+  }
+
   private boolean isPlain(EditSender sender, CheckedBatch batch, long sendersChecksum) {
     Edit first = batch.edits().getFirst();
     boolean followsSameSteps =
@@ -138,12 +152,17 @@ final class EditAdmission {
   }
 
   private void take(EditSender sender, CheckedBatch batch) {
-    AuthorProgress progress = replica.addUnsaved(batch, clock.nowMillis(), sender.isLaptop());
+    long now = clock.nowMillis();
+    boolean wentAhead = upstreams.wentAhead(batch, now);
+    AuthorProgress progress =
+        replica.addUnsaved(batch, wentAhead ? batch.sentAheadMillis() : now, sender.isLaptop());
     onNewSteps(sender, batch.parts().weight());
     if (sender instanceof LaptopSender laptop) {
       introduceIfEditor(laptop, batch.author());
       laptop.verified().onCompared(batch.edits().getLast());
-      forwarder.forward(batch);
+      if (!wentAhead) {
+        forwarder.forward(batch);
+      }
       pledgeRound.markAwaited(progress);
     }
   }

@@ -59,6 +59,16 @@ final class EditForwarder {
     }
   }
 
+  /// Sends keys to the other homes before this one has taken them, if they can judge for themselves
+  /// that it may.
+  void forwardAhead(CheckedBatch keys) {
+    long now = context.clock().nowMillis();
+    if (outbox.isEmpty() && upstreams.takeKeysAhead(now)) {
+      savedNotices.beforeForwarding(keys.edits());
+      upstreams.offerAhead(keys, now);
+    }
+  }
+
   void forwardNow(List<Edit> edits) {
     savedNotices.beforeForwarding(edits);
     upstreams.offer(edits);

@@ -114,6 +114,11 @@ public final class StorySaver {
     admission.offer(laptop, batch, 0);
   }
 
+  /// See [EditAdmission#offerAhead].
+  public void offerAhead(LaptopSender laptop, CheckedBatch keys) {
+    admission.offerAhead(laptop, keys);
+  }
+
   /// @param batch one author's consecutive edits
   /// @param sendersChecksum of that author's steps up to the batch's end
   public void offer(NodeSender node, CheckedBatch batch, long sendersChecksum) {

@@ -71,6 +71,10 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     /// Says whether the edits may be taken in, and if not refuses them on `subscriber`.
     boolean mayOffer(LaptopSubscriber subscriber, List<Edit> edits);
 
+    /// What [#mayOffer] would say, with nothing charged or refused. It is false for a script's
+    /// write.
+    boolean wouldTake(LaptopSubscriber subscriber, List<Edit> edits);
+
     boolean mayReturnEdits(LaptopSubscriber subscriber);
 
     /// Saves the note, and counts a new one among what the caller has written.
@@ -364,6 +368,21 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       session.send(reply, isNews);
     }
     return true;
+  }
+
+  /// `offer` has begun to wait for news, and no earlier one does. See [OfferIntake#onOfferAhead].
+  public void onOfferAhead(Request.Offer offer) {
+    ServedStory story = story();
+    if (story != null
+        && state() == State.LIVE
+        && access != null
+        && !hasEarlyRequests()
+        && !hasWaitingOffers()) {
+      access.onEdits();
+      if (takesRequests()) {
+        intake().onOfferAhead(story, offer);
+      }
+    }
   }
 
   @Override

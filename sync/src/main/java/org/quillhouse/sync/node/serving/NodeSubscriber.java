@@ -38,6 +38,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   private static final int NEED_MILLIS = 1_000;
 
   private final Caller session;
+  private final NodeContext context;
   private final Clock clock;
   private final SenderChecksums heldChecksums = new SenderChecksums();
   private final Map<Author, RefusedStep> refusedSteps = new HashMap<>();
@@ -69,6 +70,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   public NodeSubscriber(Request.Open open, Caller session, Stories stories, NodeContext context) {
     super(open, session, stories, context);
     this.session = session;
+    this.context = context;
     this.clock = context.clock();
   }
 
@@ -195,6 +197,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   void handle(ServedStory story, Request.OnSubscription request) {
     switch (request) {
       case ReplicationRequest.Forward forward -> onForward(story, forward);
+      case ReplicationRequest.ForwardAhead ahead -> onForwardAhead(story, ahead);
       case ReplicationRequest.AskForPledges second -> onAskForPledges(story, second);
       case ReplicationRequest.TellSaved notice -> story.saver().onSavedNotice(this, notice.saved());
       case ReplicationRequest.TellDated dated -> {
@@ -291,6 +294,17 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
       }
     }
     return awaited;
+  }
+
+  private void onForwardAhead(ServedStory story, ReplicationRequest.ForwardAhead ahead) {
+    if (story.sync().isInSync()
+        && context.hasNoNewsSince(ahead.heardMillis(), ahead.withinMillis())) {
+      onForward(story, ahead.forward());
+    } else {
+      Batch.decode(ahead.forward().batch(), Protocol.MAX_BATCH_WEIGHT).stream()
+          .limit(1)
+          .forEach(key -> send(new ReplicationReply.Stale(id(), key.author())));
+    }
   }
 
   private void onForward(ServedStory story, ReplicationRequest.Forward forward) {

@@ -21,6 +21,10 @@ final class OfferIntake {
   /// A laptop sends standalone offers long before its table has this many.
   private static final int MAX_TABLE_AUTHORS = 10_000;
 
+  private static final int MAX_AHEAD_BYTES = 128;
+
+  private record Decoded(Request.Offer offer, CheckedBatch keys) {}
+
   private final LaptopSubscriber laptop;
   private final LaptopCaller session;
   private final NodeContext context;
@@ -33,6 +37,7 @@ final class OfferIntake {
   private long toldFingerprint;
 
   private long uploadFingerprint;
+  private @Nullable Decoded ahead;
   private @Nullable UnsavedPages unsavedPages;
   private @Nullable EmbargoNotes embargoNotes;
 
@@ -85,10 +90,8 @@ final class OfferIntake {
               });
       return;
     }
-    List<Edit> edits =
-        offer.standalone()
-            ? Batch.decode(offer.batch(), Protocol.MAX_BATCH_WEIGHT)
-            : Batch.decode(offer.batch(), offerAuthors, Protocol.MAX_BATCH_WEIGHT);
+    CheckedBatch batch = ahead != null && ahead.offer() == offer ? ahead.keys() : decode(offer);
+    ahead = null;
     if (offerAuthors.size() > MAX_TABLE_AUTHORS) {
       throw new MalformedException("too many authors on one subscription");
     }
@@ -96,12 +99,41 @@ final class OfferIntake {
       laptop.decline(Limit.KEPT_BYTES);
       return;
     }
-    CheckedBatch batch = CheckedBatch.of(edits, context.checksum());
     if (laptop.hasWaitingOffers()) {
       laptop.offers(story).addEdits(batch, _ -> take(story, batch, fingerprint));
     } else {
       take(story, batch, fingerprint);
     }
+  }
+
+  /// `offer` will be the next to come to [#onOffer], once there is news. Plain typing goes to the
+  /// other homes meanwhile.
+  void onOfferAhead(ServedStory story, Request.Offer offer) {
+    if (offer.standalone() || offer.batch().length > MAX_AHEAD_BYTES || embargoNotes != null) {
+      return;
+    }
+    CheckedBatch keys = decode(offer);
+    ahead = new Decoded(offer, keys);
+    if (areTyping(keys.edits()) && session.wouldTake(laptop, keys.edits())) {
+      story.saver().offerAhead(laptop, keys);
+    }
+  }
+
+  private static boolean areTyping(List<Edit> edits) {
+    for (int i = 0; i < edits.size(); i++) {
+      if (!(edits.get(i) instanceof Edit.Insert || edits.get(i) instanceof Edit.Delete)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private CheckedBatch decode(Request.Offer offer) {
+    return CheckedBatch.of(
+        offer.standalone()
+            ? Batch.decode(offer.batch(), Protocol.MAX_BATCH_WEIGHT)
+            : Batch.decode(offer.batch(), offerAuthors, Protocol.MAX_BATCH_WEIGHT),
+        context.checksum());
   }
 
   private boolean refuseIfTooFast() {

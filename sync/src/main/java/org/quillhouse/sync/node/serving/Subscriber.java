@@ -261,6 +261,10 @@ public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTa
     return offers;
   }
 
+  boolean hasEarlyRequests() {
+    return earlyBytes > 0;
+  }
+
   boolean hasWaitingOffers() {
     return offers != null && !offers.isEmpty();
   }

@@ -16,6 +16,9 @@ import org.quillhouse.sync.quota.Limit;
 /// clocks. The peer's clock, which comes with the answer, also shows whether the node's word of the
 /// story's access list is as recent as it seems (R20).
 ///
+/// Meanwhile a home sends the first one's keys ahead to the other two, which can see for themselves
+/// whether they have news for it. So the wait usually costs a save nothing.
+///
 /// They are not refused, since a node that is only slow or was paused would then refuse honest
 /// users, and one on a slow link would never take an edit. They count as [Limit#KEPT_BYTES], so
 /// that held edits cannot keep out the one that they wait for, and go with their connection. For

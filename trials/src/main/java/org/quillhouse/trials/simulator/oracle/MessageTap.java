@@ -184,6 +184,7 @@ public final class MessageTap implements SimSocket.Observer {
           ReplicationReply.Report _,
           ReplicationReply.Votes _,
           ReplicationReply.Flush _,
+          ReplicationReply.Stale _,
           ReplicationReply.Dated _,
           ReplicationReply.SavedPage _,
           ReplicationReply.AccessRecords _,

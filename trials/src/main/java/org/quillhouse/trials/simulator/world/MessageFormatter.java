@@ -42,6 +42,9 @@ public final class MessageFormatter {
     if (request instanceof ReplicationRequest.Forward forward) {
       return "Forward[subscription=" + forward.subscriptionId() + "] " + of(forward.batch());
     }
+    if (request instanceof ReplicationRequest.ForwardAhead ahead) {
+      return "Ahead: " + of(ahead.forward());
+    }
     return request instanceof Request.Ping
             || request instanceof ClusterRequest.AskForNews
             || request instanceof ClusterRequest.Compare
