@@ -42,6 +42,7 @@ final class Niceness {
   /// How the names begin of the threads that others start, whenever they need them.
   private static final List<String> BACKGROUND = List.of("rocksdb:low", "search-", "G1 Conc");
 
+  private static final int NAME_BYTES = 16;
   private static final int WATCH_MILLIS = 1_000;
   private static final Path THREADS = Path.of("/proc/self/task");
   private static final int PRIO_PROCESS = 0;
@@ -119,8 +120,9 @@ final class Niceness {
   }
 
   private static String nameOf(Path thread) {
-    try {
-      return Files.readString(thread.resolve("comm"));
+    // Reading a whole file of unknown size takes 8 kB, which was 3% of a busy node's garbage.
+    try (InputStream name = Files.newInputStream(thread.resolve("comm"))) {
+      return new String(name.readNBytes(NAME_BYTES), StandardCharsets.US_ASCII);
     } catch (IOException _) {
       // The thread has just ended.
       return "";
