@@ -214,7 +214,6 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 ## Unfinished work
 
 - [Not built: the review in a worker, and opening from a snapshot](unfinished/reviews-and-opens-on-laptops.md)
-- [What is left of imports, takes, languages and the first page](unfinished/the-desks-four-parts.md)
 
 ## Bugs
 

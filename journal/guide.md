@@ -138,7 +138,7 @@ The [words](#words) that the entries share are at the end.
 | [Desks](decisions/desks.md) | Desks and assignees are ordinary fields, and all users share the answer to a list. |
 | [Merging in a worker](decisions/merging-in-a-worker.md) | Typed arrays are the browser's one layout, and a worker merges backlogs. |
 | [Reading pages as they come](decisions/pages-as-they-come.md) | A Java laptop merges in steps and shows a crowd once, and keys pass pastes. Opening from a snapshot was not built. |
-| [A whole story in one request](decisions/a-whole-story-in-one-request.md) | Import and export as ninjs, in one transaction. |
+| [A whole story in one request](decisions/a-whole-story-in-one-request.md) | Import and export as ninjs, in one transaction, and what those and a list by `wire` cost. |
 | [Search by language](decisions/search-by-language.md) | Each story is stemmed by its own language. |
 | [The first page](decisions/the-first-page.md) | Twelve stories fit on a laptop's screen. |
 

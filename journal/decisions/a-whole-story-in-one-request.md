@@ -32,7 +32,7 @@ Any other HTML is read as a paste is, with what would be false as plain text spe
 
 ## Timing
 
-All of this is from a busy machine: three nodes, the command and one typist on six cores, with stories of 3.4 kB and cold JVMs.
+The first figures were from a busy machine: three nodes, the command and one typist on six cores, with stories of 3.4 kB and cold JVMs.
 
 | Design | At once | Stories a second | Nodes' CPU for each, ms | The typist's saved p99 before, ms | And during, ms |
 | --- | --: | --: | --: | --: | --: |
@@ -41,3 +41,45 @@ All of this is from a busy machine: three nodes, the command and one typist on s
 
 The two rows cannot be compared. The aim of 1,000 a second with typists unharmed is missed in both.
 In the first run an export took 270 a second, with its wait for the index. One PUT took 0.24 to 0.33 s at 3 kB, 0.35 to 0.58 s at 31 kB and 3.9 to 4.2 s at 2.5 MB. One GET took 25 to 33 ms, 20 to 70 ms and 0.5 to 1.8 s.
+
+### On a quiet machine
+
+`bench import` has three nodes on a quiet machine of 32 cores, stories of 3 kB, and 300 keys a second. A calm save has a p99 of 6.6 to 9.5 ms there. **The aim is still missed: 514 stories a second, with a saved p99 of 60 ms.**
+
+We had guessed that the nodes' CPU was the limit. It was the quota: each import opened two sessions of 4,096 each, so it weighed 12,000, and a user has 1,000,000 a second on a node. That is the 236 above.
+Now an admin's imports are not weighed, and are held to the user's quarter of the core. A write also waits for its node's news of the save, where it polled after 2, 4 and 8 ms, and makes one read fewer. The two changes were not timed apart.
+
+| Code | At once | Stories | Runs | A second | Nodes' CPU for each, ms | Saved median, ms | Saved p99, ms |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| Before, partly on the quota's first burst | 16 | 9,000 | 2 | 337 to 358 | 12.3 to 13.8 | 6.2 to 6.7 | 62 to 101 |
+| After | 8 | 13,500 | 1 | 294 | 12.8 | 6.0 | 85 |
+| **After** | **16** | 13,500 | 1 | **514** | 9.0 | 6.7 | 60 |
+| After | 32 | 18,000 | 3 | 610 to 625 | 12.2 to 12.5 | 11.0 to 12.0 | 107 to 193 |
+| After | 64 | 13,500 | 1 | 762 | 8.2 | 16.5 | 243 |
+
+The runs with 32 had search awake, and the others did not. We kept 16, the most that leaves the median alone. The p99 is as bad with 8, so it comes from stalls and not from the load. We did not find which.
+In a profile on a busy machine a story costs each node's core about 0.9 ms, spread over six quorum reads and two saves. A thousand a second needs a request that takes many stories and shares those.
+
+## What a desk does with them
+
+The same runs, three of each. A request's figure is the median of 21.
+
+| | 2,000 stories | 20,000 stories |
+| --- | --: | --: |
+| A stemmed search, ms | 27 to 30 | 26 to 307 |
+| A take's sign-off, with its proof, ms | 100 to 102 | 88 to 96 |
+| A list by `wire`, ms | 23 to 27 | 24 to 25 |
+| `/api/names`, ms | 3.7 to 4.4 | 2.2 to 2.7 |
+| `export`, s | 4.8 to 5.1 | 15 to 20 |
+| `grep`, s | 1.7 to 1.9 | 3.1 to 3.2 |
+| `archive`, s | 3.0 to 3.7 | 3.1 |
+| `purge`, s | 2.8 to 3.3 | 4.2 to 4.7 |
+| From the import's end until search is whole, s | 6.1 to 6.2 | 51 to 54 |
+
+The last row is from before that day's changes to the indexer.
+
+The worst gap was the list by `wire`. It read every story's row and ledger until its page was full: 143 ms with 500 stories, and 700 ms with 5,000, where it once stayed partial for 43 s. That was one run, on a busy host.
+Putting the states into the index would make each sign-off index its story again, and they could lag. So a node keeps a bit for each state, by the hash of the story's id, and reads only stories whose bit is set. Bits are never cleared, and the disk has the last word.
+`wire=none` cannot use that, and is still slow where nearly every story has gone out.
+
+The Java and the browser's readers of HTML still have no shared cases.

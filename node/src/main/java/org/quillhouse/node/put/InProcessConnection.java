@@ -19,6 +19,7 @@ final class InProcessConnection implements Connection {
   private final CoreLoop core;
   private final Function<Connection, Receiver> accept;
   private final String user;
+  private final boolean isWeighed;
   private final Executor laptopThread;
   private final Receiver laptop;
   private final CoreEnd coreEnd;
@@ -27,12 +28,13 @@ final class InProcessConnection implements Connection {
   InProcessConnection(
       CoreLoop core,
       Function<Connection, Receiver> accept,
-      String user,
+      WriteCaller caller,
       Executor laptopThread,
       Receiver laptop) {
     this.core = core;
     this.accept = accept;
-    this.user = user;
+    user = caller.user();
+    isWeighed = caller.isWeighed();
     this.laptopThread = laptopThread;
     this.laptop = laptop;
     coreEnd = new CoreEnd(core);
@@ -104,6 +106,11 @@ final class InProcessConnection implements Connection {
     @Override
     public boolean isFromThisNode() {
       return true;
+    }
+
+    @Override
+    public boolean isWeighed() {
+      return isWeighed;
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
@@ -29,8 +30,8 @@ final class NodeWriteTarget implements WriteTarget {
   /// About what an entry's three statements hold.
   private static final int BYTES_A_TURN = 320;
 
-  private static final int FIRST_POLL_MILLIS = 2;
-  private static final int LONGEST_POLL_MILLIS = 40;
+  /// For what no signal tells of, such as another node's write.
+  private static final int POLL_MILLIS = 40;
 
   /// What all requests use of the node.
   record Ports(
@@ -38,7 +39,8 @@ final class NodeWriteTarget implements WriteTarget {
       StoryReads reads,
       Function<Connection, Receiver> acceptLaptop,
       WriteCounts counts,
-      WriteQuota quota) {
+      WriteQuota quota,
+      SavedSignals signals) {
     TurnTaker turnsAt(Part part, WriteCaller caller, MemoryLoans.Loan loan) {
       var target = new NodeWriteTarget(this, caller, part, loan);
       return new TurnTaker(
@@ -53,6 +55,7 @@ final class NodeWriteTarget implements WriteTarget {
   private final Part part;
   private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
   private String whyWaiting = "too few of its homes answer";
+  private @Nullable History lastRead;
 
   private NodeWriteTarget(Ports node, WriteCaller caller, Part part, MemoryLoans.Loan loan) {
     this.node = node;
@@ -65,6 +68,7 @@ final class NodeWriteTarget implements WriteTarget {
   @Override
   public History read() throws InterruptedException {
     History saved = readSaved();
+    lastRead = saved;
     checkIsAllowed();
     return saved;
   }
@@ -78,16 +82,21 @@ final class NodeWriteTarget implements WriteTarget {
   @Override
   public History offer(List<Edit> transaction) throws InterruptedException {
     Edit first = transaction.getFirst();
-    History saved = readSaved();
+    // Nobody can have cancelled a write that has not opened, so the last read will do.
+    History saved = first.number() == 0 && lastRead != null ? lastRead : readSaved();
     while (saved.count(first.author()) <= first.number()) {
-      try (var session = new OfferSession(node.core(), node.acceptLaptop(), caller)) {
+      var session = new OfferSession(node.core(), node.acceptLaptop(), caller);
+      Runnable signal = session::wake;
+      node.signals().add(first.author(), signal);
+      try (session) {
         // A node takes a step only from a sender that has shown it the same earlier ones.
         for (Edit earlier : saved.editsOf(first.author(), 0, first.number())) {
           session.offer(List.of(earlier), this::checkDeadline);
         }
         session.offer(transaction, this::checkDeadline);
-        for (int millis = FIRST_POLL_MILLIS; ; millis = Math.min(2 * millis, LONGEST_POLL_MILLIS)) {
-          Optional<OfferSession.Refusal> refusal = session.listenFor(Duration.ofMillis(millis));
+        while (true) {
+          Optional<OfferSession.Refusal> refusal =
+              session.awaitNews(Duration.ofMillis(POLL_MILLIS));
           saved = readSaved();
           if (saved.count(first.author()) > first.number() || session.isForked()) {
             return saved;
@@ -98,6 +107,8 @@ final class NodeWriteTarget implements WriteTarget {
             break;
           }
         }
+      } finally {
+        node.signals().remove(first.author(), signal);
       }
     }
     return saved;
@@ -128,7 +139,7 @@ final class NodeWriteTarget implements WriteTarget {
   public void pause() throws InterruptedException {
     checkCallerIsThere();
     whyWaiting = "another write to this story is under way";
-    Thread.sleep(LONGEST_POLL_MILLIS / 2);
+    Thread.sleep(POLL_MILLIS / 2);
   }
 
   /// Any other turn is paid for by its write's opening step.

@@ -37,10 +37,11 @@ final class OfferSession implements Receiver, AutoCloseable {
   private final Connection connection;
   private Optional<Refusal> refusal = Optional.empty();
   private boolean isForked;
+  private boolean isWoken;
   private int uploadedSteps;
 
   OfferSession(CoreLoop core, Function<Connection, Receiver> accept, WriteCaller caller) {
-    connection = new InProcessConnection(core, accept, caller.user(), deliveries::add, this);
+    connection = new InProcessConnection(core, accept, caller, deliveries::add, this);
     send(new Request.Hello(Formats.PROTOCOL, caller.token()));
     send(new Request.Watch(SUBSCRIPTION, caller.story(), ""));
   }
@@ -63,14 +64,28 @@ final class OfferSession implements Receiver, AutoCloseable {
     }
   }
 
-  /// Waits up to `time` for the node to say anything. Gives the first refusal, if there has been
+  /// Ends [#awaitNews]. Any thread may call it.
+  void wake() {
+    deliveries.add(() -> isWoken = true);
+  }
+
+  /// Waits up to `time` to be woken, refused or forked. Gives the first refusal, if there has been
   /// one.
-  Optional<Refusal> listenFor(Duration time) throws InterruptedException {
+  Optional<Refusal> awaitNews(Duration time) throws InterruptedException {
+    long endNanos = System.nanoTime() + time.toNanos();
+    while (!isWoken && !isForked && refusal.isEmpty() && System.nanoTime() - endNanos < 0) {
+      listenFor(Duration.ofNanos(endNanos - System.nanoTime()));
+    }
+    isWoken = false;
+    return refusal;
+  }
+
+  /// Waits up to `time` for the node to say anything.
+  private void listenFor(Duration time) throws InterruptedException {
     Runnable delivery = deliveries.poll(time.toNanos(), NANOSECONDS);
     for (; delivery != null; delivery = deliveries.poll()) {
       delivery.run();
     }
-    return refusal;
   }
 
   /// Whether the node has said that what was offered can never be saved.

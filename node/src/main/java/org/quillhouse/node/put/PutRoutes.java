@@ -91,7 +91,9 @@ public final class PutRoutes implements Feature {
       EmbargoClock embargoClock,
       Tokens tokens) {
     this.tokens = tokens;
-    ports = new NodeWriteTarget.Ports(core, reads, acceptLaptop, counts, quota);
+    var signals = new SavedSignals();
+    ports = new NodeWriteTarget.Ports(core, reads, acceptLaptop, counts, quota, signals);
+    saved.listen(signals::onSaved);
     long heapBytes = Heap.bytes();
     loans = new MemoryLoans(heapBudget, heapBytes, () -> System.nanoTime() / 1_000_000);
     fieldRoutes = new FieldRoutes(ports, loans, embargoClock);
@@ -132,7 +134,16 @@ public final class PutRoutes implements Feature {
       throws InterruptedException, CoreBusyException {
     return request.body().length > BodyLimits.SMALL_BYTES
         ? writing(Section.BODY, WholeStoryRoutes::put).answer(request)
-        : smallImports.serve(request, () -> answer(request, Section.BODY, WholeStoryRoutes::put));
+        : smallImports.serve(
+            request,
+            () -> answer(request, importerOf(request), Section.BODY, WholeStoryRoutes::put));
+  }
+
+  /// By weight, one user could import 80 ordinary stories a second on a node. An admin's are held
+  /// only to their share of the core's time. See journal/decisions/a-whole-story-in-one-request.md.
+  private static WriteCaller importerOf(ApiRequest request) {
+    WriteCaller caller = WriteCaller.of(request);
+    return request.may(UserAction.ADMINISTER) ? caller.unweighed() : caller;
   }
 
   private Route.Handler replacing(Section section) {
@@ -140,10 +151,12 @@ public final class PutRoutes implements Feature {
   }
 
   private Route.Handler writing(Section section, Handler handler) {
-    return puts.serving(request -> onOwnThread(() -> answer(request, section, handler)));
+    return puts.serving(
+        request -> onOwnThread(() -> answer(request, WriteCaller.of(request), section, handler)));
   }
 
-  private ApiResponse answer(ApiRequest request, Section section, Handler handler)
+  private ApiResponse answer(
+      ApiRequest request, WriteCaller caller, Section section, Handler handler)
       throws InterruptedException {
     try (var loan = loans.open(request.user())) {
       var planner =
@@ -151,14 +164,15 @@ public final class PutRoutes implements Feature {
               new Author(request.user(), random.nextLong()),
               clock.instant().getEpochSecond(),
               new PutMemory(request.body().length, loan::growTo));
-      return handler.answer(
-          request, planner, ports.turnsAt(Part.of(section), WriteCaller.of(request), loan));
+      return handler.answer(request, planner, ports.turnsAt(Part.of(section), caller, loan));
     }
   }
 
   private void cancel(AbandonedWrites.Write write) throws InterruptedException {
     String token = tokens.issue(NodeClient.USER, UserRole.ADMIN, Duration.ofMinutes(5));
-    var caller = new WriteCaller(write.story(), NodeClient.USER, token, () -> {}, () -> false);
+    var caller =
+        new WriteCaller(
+            write.story(), NodeClient.USER, token, () -> {}, () -> false, /* isWeighed= */ true);
     for (Part part : Part.values()) {
       try (var loan = loans.open(caller.user())) {
         ports.turnsAt(part, caller, loan).cancelIfInTurn(write.author());

@@ -8,8 +8,14 @@ import org.quillhouse.sync.node.access.UserAction;
 ///
 /// @param checkIsAllowed throws if the caller may no longer edit it
 /// @param hasLeft whether nobody waits for the answer
+/// @param isWeighed whether it counts against the user's `weight_per_second`
 record WriteCaller(
-    String story, String user, String token, Runnable checkIsAllowed, BooleanSupplier hasLeft) {
+    String story,
+    String user,
+    String token,
+    Runnable checkIsAllowed,
+    BooleanSupplier hasLeft,
+    boolean isWeighed) {
   static WriteCaller of(ApiRequest request) {
     Runnable checkIsAllowed =
         () -> {
@@ -21,6 +27,11 @@ record WriteCaller(
         request.user(),
         request.token(),
         checkIsAllowed,
-        request::isAbandoned);
+        request::isAbandoned,
+        /* isWeighed= */ true);
+  }
+
+  WriteCaller unweighed() {
+    return new WriteCaller(story, user, token, checkIsAllowed, hasLeft, /* isWeighed= */ false);
   }
 }

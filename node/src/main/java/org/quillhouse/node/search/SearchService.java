@@ -26,6 +26,7 @@ import org.quillhouse.sync.node.feature.ClusterView;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.TextSnapshot;
 
 /// Builds the search classes, and connects them to a node. Making it touches neither the disk nor
@@ -44,6 +45,7 @@ public final class SearchService implements Feature {
   private final Indexer indexer;
   private final PendingChanges changes;
   private final LocalSearch localSearch;
+  private final WireCandidates wireCandidates;
   private final SearchRoutes routes;
 
   public SearchService(
@@ -79,13 +81,26 @@ public final class SearchService implements Feature {
             // Loading it is how the node finds damage, and has the story copied again (R4).
             story -> core.execute(() -> reads.readText(story, _ -> {})));
     indexer.giveWayWhile(() -> core.turnNanos() > 0);
+    var states = new SignOffStates(watched.disk(), archived::originOf);
+    wireCandidates =
+        new WireCandidates(
+            config.shards(),
+            shard ->
+                watched
+                    .disk()
+                    .readNow(DiskLayout.digestsPrefix(shard), DiskLayout::digests)
+                    .keySet()
+                    .stream(),
+            states::statesEverIn,
+            () -> archived.snapshot().table());
     localSearch =
         new LocalSearch(
             core,
             node,
             indexer,
             changes,
-            new SignOffStates(watched.disk(), archived::originOf),
+            states,
+            wireCandidates,
             story -> AccessLists.on(watched.disk(), story, reads.lastLossOf(story)),
             story ->
                 core.execute(() -> {
@@ -95,6 +110,11 @@ public final class SearchService implements Feature {
             archived);
     var lists = new SharedLists(config.self(), core, node, localSearch, others, audit, archived);
     routes = new SearchRoutes(core, node, lists, localSearch, topics);
+  }
+
+  /// Call it for each story that the disk has taken.
+  public void onWritten(String story) {
+    wireCandidates.onWritten(story);
   }
 
   private static Optional<TextSnapshot> savedText(CoreLoop core, StoryReads reads, String story)

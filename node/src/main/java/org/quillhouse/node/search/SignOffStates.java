@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.node.search.index.StorySummary;
@@ -70,6 +71,15 @@ final class SignOffStates {
 
   List<WireItem.State> statesOf(String story, Instant now) {
     return of(story, now).states;
+  }
+
+  /// Each state that an item of this ledger has at any time, unless it gets another entry.
+  List<WireItem.State> statesEverIn(String stored) {
+    SignOffs signOffs = SignOffs.in(stored, StatementLog.statementsIn(historyOf(checked(stored))));
+    return Stream.of(Instant.EPOCH, Instant.MAX)
+        .flatMap(at -> signOffs.itemsWithWords(at).stream())
+        .map(WireItem::state)
+        .toList();
   }
 
   /// Whether customers may use one of the story's items, now or when its embargo ends.

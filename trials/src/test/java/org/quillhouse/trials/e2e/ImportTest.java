@@ -52,6 +52,26 @@ class ImportTest {
   }
 
   @Test
+  void aListByWireFollowsAStoryFromItsReleaseToItsSuccessorsKill() {
+    // The shared cluster's feed stays empty.
+    try (var own = LocalCluster.brief(3).start()) {
+      var ed = new ApiUser(own, own.node("n2"), own.token("ed", "editor"));
+      ed.send("PUT", "/stories/sent", item("Out", ""));
+      eventually(() -> assertThat(ed.listed("wire=none")).contains("sent"));
+      assertThat(ed.listed("wire=released")).isEmpty();
+
+      String release = ed.sign("sent", "release", null);
+      eventually(() -> assertThat(ed.listed("wire=released")).containsExactly("sent"));
+      String successor = ApiUser.command(own, "archive", "sent").strip();
+      eventually(() -> assertThat(ed.listed("wire=released")).containsExactly(successor));
+      ed.sign(successor, "kill", release);
+
+      eventually(() -> assertThat(ed.listed("wire=killed")).containsExactly(successor));
+      eventually(() -> assertThat(ed.listed("wire=released")).isEmpty());
+    }
+  }
+
+  @Test
   void ofRacingImportsOfOneIdExactlyOneIsMade() {
     List<Integer> statuses =
         IntStream.range(0, 4)

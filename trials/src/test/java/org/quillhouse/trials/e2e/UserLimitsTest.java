@@ -26,6 +26,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -269,6 +270,29 @@ final class UserLimitsTest {
       Answer answer = firstAnswer(() -> small.send(put.copy(), small.adminToken()).join());
 
       assertThat(answer.status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void anAdminsImportsAreNotWeighedAndAReportersAre() throws IOException {
+    try (var small = clusterWith(Map.of("weight_per_second", 20_000))) {
+      Node node = small.node("n1");
+      String story = "{'bodies':[{'value':'" + "x".repeat(40_000) + "'}]}";
+      DoubleSupplier refusals =
+          () -> small.metric(node, "quillhouse_quota_refusals_total{limit=\"weight_per_second\"");
+      var root = new ApiUser(small, node, small.adminToken());
+      var ana = new ApiUser(small, node, small.token("ana", "reporter"));
+
+      for (int number = 0; number < 20; number++) {
+        assertThat(root.send("PUT", "/stories/old" + number, story.replace('\'', '"')).status())
+            .isEqualTo(201);
+      }
+      assertThat(refusals.getAsDouble()).isZero();
+
+      for (int number = 0; number < 20 && refusals.getAsDouble() == 0; number++) {
+        ana.send("PUT", "/stories/own" + number, story.replace('\'', '"'));
+      }
+      assertThat(refusals.getAsDouble()).isPositive();
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,6 +89,7 @@ public final class Lookup implements AutoCloseable {
 
   private @Nullable StoryIndex own;
   private long borrowedBytes;
+  private @Nullable IntPredicate candidates;
   private long keptBytes;
 
   Lookup(
@@ -148,6 +150,15 @@ public final class Lookup implements AutoCloseable {
         keptBytes += story.buildBytes();
       }
     }
+  }
+
+  public SearchQuery query() {
+    return query;
+  }
+
+  /// Has it read only the stories whose [StoryCount#digestOf] passes. No other may be listed.
+  public void narrowTo(@Nullable IntPredicate digests) {
+    candidates = digests;
   }
 
   /// The shards that are not covered are searched apart, so that their stories, which may be out of
@@ -392,11 +403,12 @@ public final class Lookup implements AutoCloseable {
             sources.index(),
             query,
             unwanted,
+            candidates,
             it -> !fresh.containsKey(it.id()) && !read.contains(it.id()) && counts.test(it));
     summaries.addAll(found.summaries());
     boolean complete = found.complete();
     if (sources.own() != null) {
-      found = StoryIndex.find(sources.own(), query, unwanted, counts);
+      found = StoryIndex.find(sources.own(), query, unwanted, candidates, counts);
       summaries.addAll(found.summaries());
       complete &= found.complete();
     }

@@ -13,7 +13,7 @@ public record StoryCount(int count, int digest) {
   ///   empty.
   public record Part(int shard, String desk, StoryCount stories) {}
 
-  static int digestOf(String story) {
+  public static int digestOf(String story) {
     return (int) Shards.hash(story);
   }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -69,6 +70,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.disk.FileTrees;
 import org.quillhouse.sync.DeskFields;
@@ -430,14 +432,17 @@ public final class StoryIndex implements Closeable {
   public Found find(SearchQuery question, List<Integer> unwanted, Predicate<StorySummary> isListed)
       throws IOException {
     try (Snapshot now = snapshot()) {
-      return find(now, question, unwanted, isListed);
+      return find(now, question, unwanted, null, isListed);
     }
   }
 
+  /// @param candidates if given, passes the [StoryCount#digestOf] of each story that `isListed`
+  ///   would
   static Found find(
       Snapshot snapshot,
       SearchQuery question,
       List<Integer> unwanted,
+      @Nullable IntPredicate candidates,
       Predicate<StorySummary> isListed)
       throws IOException {
     var sort =
@@ -450,6 +455,9 @@ public final class StoryIndex implements Closeable {
         unwanted,
         (searcher, matches) -> {
           Query query = both(visibleIn(matches, question), page(question, Long.MAX_VALUE));
+          if (candidates != null) {
+            query = both(query, new DigestQuery(ID_DIGEST, candidates));
+          }
           StoredFields stored = searcher.storedFields();
           var summaries = new ArrayList<StorySummary>();
           int limit = question.limit();
