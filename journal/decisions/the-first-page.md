@@ -1,11 +1,11 @@
 # The first page
 
-Twelve stories fit at 1280 by 720, since the filters fold away. A row says why it awaits the user, and shows an embargo that is still ahead.
+Twelve stories fit at 1280 by 720, since the filters fold away. An independent tester counted eleven at 1366 by 657, which is a small laptop less its browser's bars. A row says why it awaits the user, and shows an embargo that is still ahead.
 
 ## Filtering by what has gone out
 
 What has gone out depends on the ledger and on the time, so it is not in the index. Each home looks up its stories in the list's order until the page is full.
-So such a list has no `count`, and is `partial` once that has taken 0.7 s. A rare state in a large archive meets that limit. Indexing the states, with the time at which each ends, would lift it.
+So such a list has no `count`, and is `partial` once that has taken 0.7 s. A rare state met that limit at 5,000 stories, so a node now [reads only those that may have it](a-whole-story-in-one-request.md#what-a-desk-does-with-them).
 
 ## Known names
 
