@@ -92,7 +92,7 @@ and written at once. It needs the room of its packed bytes, and that one write d
 
 Without the third home it takes two lost disks in turn, or a move, and a forger, to lose a step. That is why random seeds missed it, and why a scripted scene now looks at the disk for the pledge.
 
-A cleared home's two digests were checked only without a move, so the code uses them only once the shard has been seen whole.
+A cleared home's two digests were checked only without a move, so the code uses them only once the shard has been seen whole. [A review](../runs/the-copier-reviewed.md) later showed that to be needed.
 
 The model did not show the other two checks to be needed. Its objections arrive at once, and the danger that we see in a quarantine is an objection that is still on its way. We kept both, and planted bugs guard them.
 

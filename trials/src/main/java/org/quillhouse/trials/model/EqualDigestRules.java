@@ -14,7 +14,8 @@ import org.quillhouse.trials.model.Scenario.Feature;
 /// knowing what they have saved, because all three homes have had the same digest (R12).
 ///
 /// The two other homes need not have had it at the same time. So one home at a time remembers one
-/// other's digest, for as long as the code could, and whatever becomes of that other home.
+/// other's digest, for as long as the code could, and whatever becomes of that other home. That is
+/// until a source passes on that the other has started again (R15).
 final class EqualDigestRules {
   private final Scenario scenario;
   private final ProtocolModel model;
@@ -60,17 +61,23 @@ final class EqualDigestRules {
     }
     for (int each = A; each <= D; each++) {
       boolean isAsked = each == peer || needsTheThird(state, home, peer);
-      if (isAsked && contains(othersOf(state, home), each) && !hasHadDigest(state, home, each)) {
+      if (isAsked
+          && contains(othersOf(state, home), each)
+          && !hasDigest(state, home, each)
+          && (!isNoted(state, home, each) || endsTheNote(state, home, peer))) {
         return false;
       }
     }
     return true;
   }
 
-  /// A cleared home has lost no pledge that anybody relied on (R18).
+  /// A cleared home has lost no pledge that anybody relied on (R18). The code goes by that only
+  /// under a placement that it has seen whole, which here is the first.
   private boolean needsTheThird(ModelState state, int home, int peer) {
     return !scenario.has(Feature.TWO_EQUAL_DIGESTS)
-        && !(witnesses.isCleared(state, home) && witnesses.mayBeTheOnlySource(state, home, peer));
+        && !(witnesses.isCleared(state, home)
+            && witnesses.mayBeTheOnlySource(state, home, peer)
+            && (state.nodes[home].placement == 0 || scenario.has(Feature.TWO_DIGESTS_IN_A_MOVE)));
   }
 
   /// The homes that it went by have spoken since they heard of this start.
@@ -86,18 +93,31 @@ final class EqualDigestRules {
     return homesAt(state.nodes[home].placement) & ~setOf(home);
   }
 
-  private boolean hasHadDigest(ModelState state, int home, int peer) {
+  private boolean hasDigest(ModelState state, int home, int peer) {
     ModelNode self = state.nodes[home];
     ModelNode other = state.nodes[peer];
-    return isNoted(state, home, peer)
-        || (other.content == self.content
-            && other.quarantined == self.quarantined
-            && isBelieved(state, home, peer));
+    return other.content == self.content
+        && other.quarantined == self.quarantined
+        && isBelieved(state, home, peer);
   }
 
   private static boolean isNoted(ModelState state, int home, int peer) {
     ModelNode self = state.nodes[home];
-    return state.noted.equals(new NotedDigest(home, peer, self.content, self.quarantined));
+    int seenOn = state.noted.isOfALostDisk() && peer == state.victim ? home : peer;
+    return state.noted.equals(new NotedDigest(home, seenOn, self.content, self.quarantined));
+  }
+
+  void onReply(ModelState state, int home, int peer) {
+    if (endsTheNote(state, home, peer)) {
+      state.noted = NotedDigest.NONE;
+    }
+  }
+
+  private boolean endsTheNote(ModelState state, int home, int peer) {
+    return state.noted.home() == home
+        && state.noted.isOfALostDisk()
+        && model.passesOnRestart(state, peer)
+        && !scenario.has(Feature.STALE_DIGESTS);
   }
 
   private boolean mayCount(boolean hasQuarantine) {

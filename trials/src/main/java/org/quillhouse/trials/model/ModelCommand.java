@@ -7,6 +7,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
 import static org.quillhouse.trials.model.Scenario.Feature.MAY_STALL;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
+import static org.quillhouse.trials.model.Scenario.Feature.NEXT_LOSS;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
@@ -35,7 +36,7 @@ public final class ModelCommand implements Callable<Integer> {
           Scenario.of(READ, GUEST, WIPE, ROLLBACK),
           Scenario.of(READ, MOVE, WIPE, PUT_BACK),
           Scenario.of(FORGER, CLONE, WIPE, ROLLBACK, TWICE, EQUAL_DIGESTS),
-          Scenario.of(MOVE, RECORDS, SNAPSHOT_A, REBOOT_B, UNUSED_MOVE, MAY_STALL),
+          Scenario.of(MOVE, RECORDS, SNAPSHOT_A, REBOOT_B, UNUSED_MOVE, NEXT_LOSS, MAY_STALL),
           Scenario.of(FORGER, MOVE, WIPE, ROLLBACK),
           Scenario.of(FORGER, MOVE, MOVE_BACK, REBASE),
           Scenario.of(FORGER, GUEST, WIPE, ROLLBACK));

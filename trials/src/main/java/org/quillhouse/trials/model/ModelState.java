@@ -206,7 +206,8 @@ final class ModelState {
     out.put(knowOfSecondDisk, 4).put(isOriginalBack).put(metByOriginal, 4);
     boolean atGuest = staleAtGuest && contains(guestVotes, victim);
     boolean atD = staleAtD && contains(nodes[D].caughtUpWith, victim);
-    if (atGuest || atD || original.complete || isOriginalBack) {
+    boolean inADigest = noted.isOfALostDisk() && nodes[noted.home()].isCopying();
+    if (atGuest || atD || inADigest || original.complete || isOriginalBack) {
       out.put(atGuest).put(atD).put(victim, 2).put(knowOfRestart, 4);
     }
     return out.word();

@@ -32,6 +32,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.MEET_ANY_HOME;
 import static org.quillhouse.trials.model.Scenario.Feature.MIX_PLACEMENTS;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
+import static org.quillhouse.trials.model.Scenario.Feature.NEXT_LOSS;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_NEWS_OF_RESTART;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_REGISTERING;
@@ -100,6 +101,7 @@ final class ProtocolModel {
   static final String OLD_READ = "a read lacks what was saved before it began";
   static final String LOST = "what was shown is on no disk";
   static final String ONE_COPY = "what was shown is on one disk, though three homes are in sync";
+  static final String EXPOSED = "what was shown has neither three copies nor two pledges";
 
   private final Scenario scenario;
   private final WitnessRules witnesses;
@@ -135,7 +137,19 @@ final class ProtocolModel {
     // After an equivocation a home may hold other content until it hears what was saved, and
     // pledges protect the id meanwhile.
     boolean isShort = copies == 1 && hasThreeHomesInSync(state) && !scenario.has(FORGER);
-    return isShort ? Optional.of(ONE_COPY) : Optional.empty();
+    if (isShort) {
+      return Optional.of(ONE_COPY);
+    }
+    return scenario.has(NEXT_LOSS) && isExposed(state) ? Optional.of(EXPOSED) : Optional.empty();
+  }
+
+  /// Whether the shard is whole, and yet its disks no longer show what saved the step (R5). After
+  /// one more lost disk, a rival could then have the last copy dropped.
+  private boolean isExposed(ModelState state) {
+    Predicate<ModelNode> hasIt = it -> it.content == state.shown;
+    return hasThreeHomesInSync(state)
+        && count(state, state.placement, hasIt) < 3
+        && count(state, state.placement, hasIt.and(it -> it.pledged)) < 2;
   }
 
   /// Whether there is nothing left to repair. It must be possible to get here by automatic steps.
@@ -745,6 +759,7 @@ final class ProtocolModel {
             if (isByDigests) {
               digests.onCaughtUp(next, home, peer);
             }
+            digests.onReply(next, home, peer);
             if (home == D && next.staleAtD && passesOnRestart(next, peer)) {
               next.nodes[D].caughtUpWith &= ~setOf(next.victim);
               next.staleAtD = false;
@@ -805,7 +820,7 @@ final class ProtocolModel {
 
   /// Whether a message from `node` follows the news that the node which lost its disk has
   /// restarted.
-  private boolean passesOnRestart(ModelState state, int node) {
+  boolean passesOnRestart(ModelState state, int node) {
     return !scenario.has(NO_NEWS_OF_RESTART)
         && (node == state.victim || contains(state.knowOfRestart, node));
   }
@@ -1322,6 +1337,7 @@ final class ProtocolModel {
     }
     state.isReturning &= node != C;
     onStart(state, node, true);
+    state.noted = state.noted.afterLossOf(node);
     state.losses++;
     state.victim = node;
     state.knowOfRestart = 0;

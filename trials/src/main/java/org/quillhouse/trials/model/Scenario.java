@@ -65,6 +65,10 @@ record Scenario(Set<Feature> features) {
     AT_ONCE,
     /// C dies, and the other two must be able to heal without it.
     DEAD_HOME,
+    /// Also checks that a shard which is whole could lose a disk. That finds with one loss and no
+    /// forger what otherwise takes `TWICE` and `FORGER`, and ten times the states.
+    NEXT_LOSS,
+
     /// The shard may need an operator, so only the promises are checked.
     MAY_STALL,
 
@@ -169,6 +173,14 @@ record Scenario(Set<Feature> features) {
     EQUAL_IN_QUARANTINE,
     /// With `EQUAL_DIGESTS`: the third home's digest counts though it is no source (R12).
     ANY_THIRD_DIGEST,
+    /// With `EQUAL_DIGESTS`: a home's digest still counts after the news that it has started again
+    /// (R15).
+    STALE_DIGESTS,
+
+    /// With `EQUAL_DIGESTS`: a cleared home goes by one source's digest though the shard has moved
+    /// (R12).
+    TWO_DIGESTS_IN_A_MOVE,
+
     /// With `UNUSED_MOVE`: two old homes' records are enough to show that it has never voted (R16).
     TWO_RECORDS,
     /// A newcomer whose disk may be old takes all that the three old homes have, pledges included,

@@ -108,6 +108,7 @@ final class DenseDisputes {
         trustCurrentFolders();
       }
       world.oracle.checkDisks();
+      losses.checkWholeShards();
     }
     heal();
     var finalChecks = new FinalChecks(world, List.of(), losses);

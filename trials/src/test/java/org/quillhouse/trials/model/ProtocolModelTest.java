@@ -2,6 +2,7 @@ package org.quillhouse.trials.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
+import static org.quillhouse.trials.model.ProtocolModel.EXPOSED;
 import static org.quillhouse.trials.model.ProtocolModel.LOST;
 import static org.quillhouse.trials.model.ProtocolModel.OLD_READ;
 import static org.quillhouse.trials.model.ProtocolModel.ONE_COPY;
@@ -29,6 +30,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.MIX_PLACEMENTS;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.NEW_WITNESSES;
+import static org.quillhouse.trials.model.Scenario.Feature.NEXT_LOSS;
 import static org.quillhouse.trials.model.Scenario.Feature.NOTED_IN_MEMORY;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_NEWS_OF_RESTART;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
@@ -49,6 +51,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.REFUSE_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
 import static org.quillhouse.trials.model.Scenario.Feature.SNAPSHOT_A;
+import static org.quillhouse.trials.model.Scenario.Feature.STALE_DIGESTS;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_COPY;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_DIGESTS;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_OWN_VOTES;
@@ -77,6 +80,7 @@ class ProtocolModelTest {
         Scenario.of(READ, WIPE, PUT_BACK),
         Scenario.of(READ, REBOOT, WIPE, ROLLBACK, TRUST_COPY),
         Scenario.of(FORGER, WIPE, EQUAL_DIGESTS),
+        Scenario.of(MOVE, WIPE, EQUAL_DIGESTS, NEXT_LOSS),
         Scenario.of(READ, WITNESSES, REBOOT, DEAD_HOME),
         Scenario.of(READ, WITNESSES, REBOOT, WIPE, ROLLBACK),
         Scenario.of(READ, WITNESSES, SNAPSHOT_A, MOVE, MAY_STALL),
@@ -93,6 +97,8 @@ class ProtocolModelTest {
         arguments(Scenario.of(FORGER, WIPE, TWICE, FORGET_PLEDGES), LOST),
         arguments(Scenario.of(FORGER, WIPE, TWICE, EQUAL_DIGESTS, TWO_EQUAL_DIGESTS), LOST),
         arguments(Scenario.of(MOVE, RECORDS, SNAPSHOT_A, UNUSED_MOVE, TWO_RECORDS), ONE_COPY),
+        arguments(Scenario.of(WIPE, EQUAL_DIGESTS, NEXT_LOSS, TWO_EQUAL_DIGESTS), EXPOSED),
+        arguments(Scenario.of(MOVE, WIPE, EQUAL_DIGESTS, NEXT_LOSS, STALE_DIGESTS), EXPOSED),
         arguments(Scenario.of(FORGER, MOVE, COUNT_NEWCOMER), LOST),
         arguments(Scenario.of(FORGER, MOVE, MOVE_BACK, TRUST_OWN_VOTES), LOST),
         arguments(Scenario.of(READ, FORGER, MOVE, TRUST_DIGESTS), OLD_READ),

@@ -1,6 +1,8 @@
 package org.quillhouse.trials.simulator.oracle;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.history.Version;
 
 /// What is durable on one node's disk.
 public final class DurableState implements Disk.View {
@@ -104,6 +109,27 @@ public final class DurableState implements Disk.View {
   public DiskContents contentsOf(byte[] prefix) {
     return contents.computeIfAbsent(
         prefix, _ -> DiskContents.of(DiskLayout.batches(read(prefix).iterator())));
+  }
+
+  /// How far each author's steps are in the story's snapshot, or pledged (R5).
+  Map<Author, Integer> boundIn(byte[] prefix) {
+    var snapshot = new ArrayList<byte[]>();
+    var bound = new HashMap<Author, Integer>();
+    for (Disk.Entry entry : read(prefix)) {
+      switch (DiskLayout.sectionOf(entry.key())) {
+        case PAGE, TAIL -> snapshot.add(entry.value());
+        case PLEDGED ->
+            Version.read(new ByteReader(entry.value()))
+                .counts()
+                .forEach((author, count) -> bound.merge(author, count, Math::max));
+        case LOG, QUARANTINED, CHANGED -> {}
+      }
+    }
+    DiskContents.of(snapshot)
+        .version()
+        .counts()
+        .forEach((author, count) -> bound.merge(author, count, Math::max));
+    return bound;
   }
 
   private boolean forget(byte[] key) {

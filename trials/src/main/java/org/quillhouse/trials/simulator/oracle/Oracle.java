@@ -118,6 +118,40 @@ public final class Oracle {
     }
   }
 
+  /// Checks that a shard with three homes in sync could lose any of their disks. Each published
+  /// step must be on all three, or pledged or in the snapshot on two (R5). Otherwise a lost disk
+  /// and a forger could have it dropped, which few runs would go on to show.
+  public void checkReadyForALoss(int shard, List<DurableState> homes) {
+    for (ReferenceText reference : references.values()) {
+      if (shards.of(reference.story) == shard) {
+        reference.published.forEach(
+            (author, count) -> checkReadyForALoss(reference, author, count, homes));
+      }
+    }
+  }
+
+  private void checkReadyForALoss(
+      ReferenceText reference, Author author, int count, List<DurableState> homes) {
+    if (homes.stream().allMatch(disk -> holds(disk, reference, author, count))) {
+      return;
+    }
+    coverage.count("checked: a step that a home lacks is pledged on the other two");
+    Violation.unless(
+        homes.stream()
+                .filter(disk -> holds(disk, reference, author, count))
+                .filter(disk -> disk.boundIn(reference.prefix).getOrDefault(author, 0) >= count)
+                .count()
+            >= 2,
+        () ->
+            "step "
+                + (count - 1)
+                + " of "
+                + author
+                + " in "
+                + reference.story
+                + " has neither three copies nor two pledges, though three homes are in sync");
+  }
+
   public void checkDisks() {
     for (ReferenceText reference : references.values()) {
       reference.published.forEach((author, count) -> checkSaved(reference, author, count, "now"));
