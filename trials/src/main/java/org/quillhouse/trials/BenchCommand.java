@@ -2,6 +2,7 @@ package org.quillhouse.trials;
 
 import org.quillhouse.trials.bench.AgedClusterBench;
 import org.quillhouse.trials.bench.BackupBench;
+import org.quillhouse.trials.bench.BlackoutBench;
 import org.quillhouse.trials.bench.BrowserBench;
 import org.quillhouse.trials.bench.CapacityBench;
 import org.quillhouse.trials.bench.CatchUpBench;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Command;
       AgedClusterBench.class,
       RefillBench.class,
       CatchUpBench.class,
+      BlackoutBench.class,
       BackupBench.class,
       SearchBench.class,
       DesksBench.class,

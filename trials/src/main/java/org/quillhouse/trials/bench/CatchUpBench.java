@@ -1,16 +1,19 @@
 package org.quillhouse.trials.bench;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.sync.Placement;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.LaptopListener;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.trials.bench.harness.BenchFailure;
@@ -93,32 +96,32 @@ public final class CatchUpBench extends ClusterBenchmark {
       if (fault == Fault.PAUSE) {
         cluster.resume(away);
       } else if (fault == Fault.BLACKOUT) {
-        rebootAll(cluster);
+        cutAllPower(cluster);
+        startAll(cluster);
       } else {
         cluster.start(away);
         cluster.awaitListening(away);
       }
       double from = run.second();
-      var polled = new ArrayList<>(ids.subList(Math.max(0, count - TEXTS_POLLED), count));
-      BoundedWaits.until(
-          () -> {
-            BoundedWaits.sleepMillis(POLL_MILLIS);
-            while (!polled.isEmpty() && hasText(cluster, away, polled.getLast())) {
-              polled.removeLast();
-            }
-            return polled.isEmpty()
-                && cluster.nodes().reversed().stream().allMatch(it -> isInSync(cluster, it));
-          },
-          PATIENCE_SECONDS,
-          "the node has not caught up");
+      Instant back = Instant.now();
+      awaitAllInSync(cluster);
+      Instant inSync = Instant.now();
+      for (String id : ids.subList(Math.max(0, count - TEXTS_POLLED), count)) {
+        BoundedWaits.until(
+            () -> hasText(cluster, away, id), PATIENCE_SECONDS, "the node has not caught up");
+      }
       double to = run.second();
       RunLatencies latencies = run.end();
       run.answerCheck().checkAll();
-      if (!ids.parallelStream().allMatch(id -> hasText(cluster, away, id))) {
-        throw new BenchFailure("the node's disk lacks a story");
-      }
+      Instant caughtUp =
+          Stream.concat(
+                  Stream.of(inSync), ids.parallelStream().map(id -> rightSince(cluster, away, id)))
+              .max(Comparator.naturalOrder())
+              .orElseThrow();
       String name = fault.name().toLowerCase(Locale.ROOT);
-      measurements.atMost(name + ": caught up", "s", to - from, 5.0);
+      measurements.atMost(
+          name + ": caught up", "s", Duration.between(back, caughtUp).toMillis() / 1e3, 1.5);
+      measurements.atMost(name + ": and has answered 50 reads", "s", to - from, 5.0);
       measurements.add(
           name + ": stories loaded to catch up",
           "stories",
@@ -141,11 +144,15 @@ public final class CatchUpBench extends ClusterBenchmark {
     }
   }
 
-  private static void rebootAll(LocalCluster cluster) {
+  /// Kills every node, and has its next start count as one after a reboot.
+  static void cutAllPower(LocalCluster cluster) {
     cluster.kill(cluster.nodes());
     for (Node node : cluster.nodes()) {
       DataFolder.prepare(NodeConfig.read(node.config()), List.of(DiskLayout.unverifiedFolder()));
     }
+  }
+
+  static void startAll(LocalCluster cluster) {
     cluster.nodes().forEach(cluster::start);
     cluster.nodes().forEach(cluster::awaitListening);
   }
@@ -174,9 +181,31 @@ public final class CatchUpBench extends ClusterBenchmark {
     return cluster.localText(node, id).body().equals(id);
   }
 
+  /// By the node's own account, which is never too early. Reading every story would take longer
+  /// than copying it did.
+  private static Instant rightSince(LocalCluster cluster, Node node, String id) {
+    ClusterDirectory.Answer copy = cluster.localText(node, id);
+    if (!copy.body().equals(id)) {
+      throw new BenchFailure("the node's disk lacks a story");
+    }
+    return Instant.parse(copy.headers().firstValue("Unchanged-Since").orElseThrow());
+  }
+
+  static void awaitAllInSync(LocalCluster cluster) {
+    BoundedWaits.until(
+        () -> {
+          BoundedWaits.sleepMillis(POLL_MILLIS);
+          return cluster.nodes().reversed().stream().allMatch(it -> isInSync(cluster, it));
+        },
+        PATIENCE_SECONDS,
+        "a node is not in sync");
+  }
+
   private static boolean isInSync(LocalCluster cluster, Node node) {
     String metrics = cluster.get(node, "/metrics").join().body();
-    return ClusterDirectory.sumOf(metrics, "quillhouse_shards_vouched") == Shards.DEFAULT.count()
+    double homeOf = ClusterDirectory.sumOf(metrics, "quillhouse_shards_home");
+    return homeOf > 0
+        && ClusterDirectory.sumOf(metrics, "quillhouse_shards_vouched") == homeOf
         && ClusterDirectory.sumOf(metrics, "quillhouse_repairs_waiting") == 0;
   }
 }
