@@ -86,6 +86,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Against Hocuspocus, and why we wrote our own CRDT](decisions/hocuspocus.md)
 - [Holes in the rules, and how they were closed](decisions/holes-in-the-rules.md)
 - [Writing over HTTP](decisions/http-put.md)
+- [After a blackout a node catches up first, and opens stories afterwards](decisions/in-sync-before-opening.md)
 - [The independent check, after the last fixes](decisions/independent-check.md)
 - [A story is kept offline by opening it and closing it](decisions/keep-offline.md)
 - [The laptop's store, and when it leaves a node](decisions/laptop.md)
@@ -209,6 +210,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The rules of 0.4.0, tried on real processes](runs/rules-tried-in-0.4.0.md)
 - [Ten desks and the full-size fault run, on the way to 0.4.0](runs/separate-machines-in-0.4.0.md)
 - [Questions for separate machines](runs/separate-machines.md)
+- [The copier and two new rules, reviewed by somebody who wrote none of them](runs/the-copier-reviewed.md)
 - [Upgrading a used cluster, and first use](runs/upgrade-and-first-use.md)
 
 ## Unfinished work

@@ -32,7 +32,9 @@ Each scenario also has `equal_digests next_loss may_stall`.
 | `move records unused_move snapshot_c` | 2,730,985 | Holds |
 | `move records unused_move snapshot_d` | 3,352,332 | Holds |
 | `move records unused_move wipe reboot_b` | 10,763,181 | Holds |
-MORE_MODELS| `move wipe stale_digests` | | **Leaves one pledge** |
+| `move records unused_move snapshot_a reboot_b` | 34,242,763 | Holds |
+| `move records unused_move reboot`, in which all four reboot | 51,136,712 | Holds |
+| `move wipe stale_digests` | | **Leaves one pledge** |
 | `move records witnesses snapshot_a two_digests_in_a_move` | | **Leaves one pledge** |
 
 The first three and the unused move's `snapshot_c` and `snapshot_d` ran before the two corrections below, on a model that allowed more.
@@ -63,4 +65,4 @@ We did not stage a loss. It would take more than this, since A subscribes to the
 
 ## The simulator
 
-SEEDS
+With the new check, 1,000 new seeds and 600 of `--disputes` passed on the code as we found it.

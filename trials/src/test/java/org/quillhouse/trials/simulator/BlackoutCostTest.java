@@ -11,6 +11,8 @@ import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.protocol.ClusterRequest;
+import org.quillhouse.sync.protocol.ReplicationReply;
 import org.quillhouse.sync.protocol.ReplicationRequest;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
@@ -30,6 +32,8 @@ class BlackoutCostTest {
   private final List<UncheckedCluster.Laptop> laptops = new ArrayList<>();
   private long stepsForwarded;
   private int laptopsSentElsewhere;
+  private int reports;
+  private int coversAskedFor;
 
   @Test
   void noLogIsSentToAHomeThatHasIt() {
@@ -118,6 +122,98 @@ class BlackoutCostTest {
     }
   }
 
+  @Test
+  void noStoryIsOpenedUntilItsNodeHasCaughtUp() {
+    type();
+    cluster.diskMillis = 100;
+    reboot(cluster.servers);
+
+    cluster.millisUntil(() -> cluster.servers.stream().anyMatch(BlackoutCostTest::isAnyInSync));
+
+    assertThat(cluster.servers.stream().mapToLong(it -> it.node.meter(Meter.LAPTOPS)).sum())
+        .isPositive();
+    assertThat(cluster.servers).allMatch(it -> it.node.meter(Meter.STORIES_LOADED) == 0);
+    assertThat(cluster.millisUntil(() -> stories.stream().allMatch(OpenStory::isLive)))
+        .isLessThan(2_000);
+  }
+
+  @Test
+  void aNodeThatRebootsAloneOpensStoriesBeforeItHasCaughtUp() {
+    Server alone =
+        cluster.servers.stream().filter(it -> !it.isHomeOf("s")).findFirst().orElseThrow();
+    cluster.pass(10_000);
+    alone.disk.markedAsRebooted();
+    cluster.diskMillis = 300;
+    Server back = cluster.restart(alone);
+    cluster.millisUntil(back.node::isReady);
+
+    cluster.laptop("ana", back, true).machine.open("s", _ -> {}, _ -> {});
+    cluster.millisUntil(() -> back.node.meter(Meter.STORIES_LOADED) > 0);
+
+    assertThat(isAnyInSync(back)).isFalse();
+  }
+
+  @Test
+  void aGuestWhoseHomesAreCatchingUpHearsFromThemOnlyAboutOnceASecond() {
+    List<Server> homes = cluster.servers.stream().filter(it -> it.isHomeOf("s")).toList();
+    Server guest =
+        cluster.servers.stream().filter(it -> !it.isHomeOf("s")).findFirst().orElseThrow();
+    cluster.laptop("ana", guest, true).open("s");
+    cluster.servers.stream()
+        .filter(it -> it != guest && !homes.subList(0, 2).contains(it))
+        .forEach(it -> it.process().pause());
+    reboot(homes.subList(0, 2));
+    cluster.observe(
+        (caller, _) -> caller.equals(guest.member.name()) ? new ReportCounter() : new Counter());
+
+    cluster.pass(5_000);
+
+    assertThat(reports).as("from two homes").isBetween(2, 16);
+  }
+
+  @Test
+  void anOverloadedNodeDoesNotRestLongForSmallRanges() {
+    type();
+    laptops.forEach(it -> it.machine.stop(() -> {}));
+    for (int millis = 0; millis < 25_000; millis += 100) {
+      overload(cluster.servers.subList(1, 6));
+    }
+    assertThat(cluster.servers.getLast().node.meter(Meter.OFFER_GAP_MILLIS)).isEqualTo(1_500);
+
+    Server emptied = cluster.wipe(cluster.servers.getFirst());
+    for (int millis = 0; millis < 1_000; millis += 100) {
+      overload(cluster.servers.subList(1, 6));
+    }
+
+    assertThat(emptied.node.meter(Meter.RANGE_STORIES_TOTAL)).isPositive();
+  }
+
+  @Test
+  void anEmptyDiskAsksForNoCoverThoughItsSourcesWereSlowToBeVerified() {
+    type();
+    List<Server> homes = cluster.servers.stream().filter(it -> it.isHomeOf("s")).toList();
+    List<Server> witnesses = cluster.servers.stream().filter(it -> !it.isHomeOf("s")).toList();
+    witnesses.forEach(it -> it.process().pause());
+    reboot(homes.subList(0, 2));
+    Server emptied = cluster.wipe(homes.getLast());
+    cluster.pass(5_000);
+    assertThat(isAnyInSync(emptied)).isFalse();
+
+    witnesses.forEach(it -> it.process().resume());
+    cluster.millisUntil(() -> isAnyInSync(emptied));
+
+    assertThat(coversAskedFor).isZero();
+  }
+
+  private void overload(List<Server> servers) {
+    servers.forEach(it -> it.node.onQueueingDelay(1_000));
+    cluster.pass(100);
+  }
+
+  private static boolean isAnyInSync(Server server) {
+    return server.node.isReady() && server.node.meter(Meter.SHARDS_VOUCHED) > 0;
+  }
+
   private void reboot(List<Server> servers) {
     cluster.observe((_, _) -> new Counter());
     for (Server server : List.copyOf(servers)) {
@@ -138,9 +234,20 @@ class BlackoutCostTest {
     cluster.pass(2_000);
   }
 
+  private final class ReportCounter implements SimSocket.Observer {
+    @Override
+    public void onRequest(byte[] message) {}
+
+    @Override
+    public void onReply(byte[] message) {
+      reports += ReplyCodec.decode(message) instanceof ReplicationReply.Report ? 1 : 0;
+    }
+  }
+
   private final class Counter implements SimSocket.Observer {
     @Override
     public void onRequest(byte[] message) {
+      coversAskedFor += RequestCodec.decode(message) instanceof ClusterRequest.Cover ? 1 : 0;
       if (RequestCodec.decode(message) instanceof ReplicationRequest.Forward forward) {
         Batch.decode(forward.batch(), Integer.MAX_VALUE)
             .forEach(it -> stepsForwarded += it.end() - it.number());

@@ -203,6 +203,17 @@ public final class Peers {
     }
   }
 
+  /// Whether a peer is connected that started before this time, by its own clock.
+  public boolean hasAnyRunSince(long epochMillis) {
+    return peers.values().stream()
+        .anyMatch(
+            it -> it.isConnected() && DiskHistory.startEpochMillis(it.incarnation()) < epochMillis);
+  }
+
+  void urgeRounds() {
+    peers.values().stream().filter(Peer::isConnected).forEach(peer -> peer.antiEntropy.urge());
+  }
+
   /// What waits to be sent on the connections that this node has dialled.
   public long queuedBytes() {
     return peers.values().stream().mapToLong(Peer::queuedBytes).sum();

@@ -11,6 +11,7 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Fact;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.protocol.ClusterRequest;
+import org.quillhouse.sync.protocol.Completeness;
 
 /// Gets a home that is copying a shard *covered* (R19): the other two homes have each caught up
 /// with the other, so both have whatever this slot has helped to save. From then on either can
@@ -21,7 +22,8 @@ final class RefillCover {
   private static final int REPEAT_MILLIS = 500;
 
   /// A cover has all three homes load every story that has a log, which takes longer than most
-  /// refills do. So only a refill that has lasted for this long asks for one.
+  /// refills do. So only a refill that has lasted for this long asks for one. After a blackout, the
+  /// wait for the sources does not count.
   private static final int LONG_REFILL_MILLIS = 3_000;
 
   /// One try, which lasts while both other homes stay connected and complete.
@@ -54,11 +56,13 @@ final class RefillCover {
   }
 
   void tick() {
-    if (isRecorded || clock.nowMillis() < askAtMillis || !shard.rule().mayAskForCover()) {
+    if (isRecorded || !shard.rule().mayAskForCover()) {
       return;
     }
-    if (askAtMillis == Long.MIN_VALUE) {
+    if (askAtMillis == Long.MIN_VALUE || (attempts == 0 && isWaitingForASource())) {
       askAtMillis = clock.nowMillis() + LONG_REFILL_MILLIS;
+    }
+    if (clock.nowMillis() < askAtMillis) {
       return;
     }
     askAtMillis = clock.nowMillis() + REPEAT_MILLIS;
@@ -119,6 +123,12 @@ final class RefillCover {
       // count now. This also keeps the node from claiming anything until the record is durable.
       shard.forgetProofs();
     }
+  }
+
+  private boolean isWaitingForASource() {
+    return shard.otherHomes().stream()
+        .map(shard.summaries::claimOf)
+        .anyMatch(claim -> claim != null && claim != Completeness.COMPLETE);
   }
 
   private boolean isUnderWay(Attempt asked) {

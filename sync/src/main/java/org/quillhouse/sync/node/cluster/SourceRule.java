@@ -275,8 +275,8 @@ record SourceRule(
     return state == ReplicaState.UNVERIFIED && evidence.isClearedByWitnesses();
   }
 
-  /// Whether one equal digest is enough (R12). The model has not checked that for a shard that
-  /// moves.
+  /// Whether one equal digest is enough (R12). After a move it is not: a pledge that this disk has
+  /// lost may have been witnessed by the old homes alone.
   boolean mayRelyOnlyOn(String home, Completeness claim) {
     return isCleared()
         && seenWhole == homes.placement().number()

@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.cluster;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.storage.StoryForm;
 import org.quillhouse.sync.protocol.Completeness;
@@ -37,6 +38,11 @@ final class SourceSummaries {
     Summary last = summaries.get(source);
     long sinceMillis = last != null && last.claim() == claim ? last.sinceMillis() : nowMillis;
     summaries.put(source, new Summary(claim, buckets, sinceMillis));
+  }
+
+  @Nullable Completeness claimOf(String source) {
+    Summary last = summaries.get(source);
+    return last == null ? null : last.claim();
   }
 
   /// The source has since made a claim that does not count.

@@ -1,5 +1,8 @@
 package org.quillhouse.sync.node.env;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.quillhouse.sync.Clock;
 
 /// Whether this node has just started together with others, as after a blackout. Every node is then
@@ -7,11 +10,18 @@ import org.quillhouse.sync.Clock;
 /// that it is busy. For the node's thread.
 public final class JointStart {
   /// Homes that are behind for longer may be waiting for an operator.
-  private static final int LONGEST_MILLIS = 10_000;
+  public static final int LONGEST_MILLIS = 10_000;
 
   /// For the stories that were waiting, once their homes have caught up.
   private static final int AFTERWARDS_MILLIS = 2_000;
 
+  /// After a blackout no story can open until its homes are in sync. That takes some thirty steps
+  /// between nodes, and each would queue behind the work of the opens. So those wait, for up to
+  /// this.
+  private static final int HOLD_MILLIS = 2_500;
+
+  private final Queue<Runnable> held = new ArrayDeque<>(0);
+  private boolean isHolding;
   private final Clock clock;
   private final long startedMillis;
   private long untilMillis = Long.MIN_VALUE;
@@ -26,6 +36,28 @@ public final class JointStart {
     if (clock.nowMillis() - startedMillis < LONGEST_MILLIS) {
       untilMillis = clock.nowMillis() + AFTERWARDS_MILLIS;
     }
+  }
+
+  /// Runs `opening` now, or once this node has stopped holding its laptops' opens back.
+  public void whenNotHeld(Runnable opening) {
+    if (isHolding) {
+      held.add(opening);
+    } else {
+      opening.run();
+    }
+  }
+
+  /// @param isRejoining whether the node is catching up with homes that answer, and all its peers
+  ///   have just started too
+  public void tick(BooleanSupplier isRejoining) {
+    isHolding = clock.nowMillis() - startedMillis < HOLD_MILLIS && isRejoining.getAsBoolean();
+    while (!isHolding && !held.isEmpty()) {
+      held.remove().run();
+    }
+  }
+
+  public boolean isHolding() {
+    return isHolding;
   }
 
   public boolean wasSeen() {

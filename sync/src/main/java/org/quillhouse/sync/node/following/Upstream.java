@@ -169,8 +169,8 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
           .dated()
           .ifPresent(it -> peer.send(new ReplicationRequest.TellDated(subscriptionId, it)));
     }
-    // What a home that is catching up has unsaved is its log, which the other mostly has too.
-    awaitsReportToRelay = story.isHome() && !sync.isInSync();
+    // What such a home has unsaved is its log, which the other mostly has too.
+    awaitsReportToRelay = story.isHome() && (!sync.isInSync() || story.cameWithALog());
     relay(story.replica().unsaved(it -> it.fromLaptop() || !awaitsReportToRelay));
     listener.onSubscribed();
   }

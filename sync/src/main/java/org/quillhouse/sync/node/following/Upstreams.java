@@ -37,6 +37,10 @@ public final class Upstreams {
   /// Keys whose news took longer than this are forwarded again, since something is amiss.
   private static final int AHEAD_MILLIS = 250;
 
+  /// A home reports unasked when it comes into sync. Asking only keeps it catching up on this
+  /// story, and after a blackout every story of every node asks.
+  private static final int ASK_FOR_QUORUM_MILLIS = 800;
+
   private static final int ELSEWHERE_MILLIS = 1_000;
   private static final byte[] NO_STEPS = {};
   private static final long NEVER = Long.MAX_VALUE;
@@ -281,9 +285,11 @@ public final class Upstreams {
         upstream.close();
       }
     }
+    int askAgainMillis =
+        !unfinished && areTwoHomesCatchingUp() ? ASK_FOR_QUORUM_MILLIS : ASK_AGAIN_MILLIS;
     unfinished |= !checkQuorum(now);
-    if (unfinished && now - askedMillis >= ASK_AGAIN_MILLIS) {
-      // A home can become complete or in sync without telling this story.
+    if (unfinished && now - askedMillis >= askAgainMillis) {
+      // A home can become complete without telling this story.
       // One that is slow to answer would only be slowed further by more probes.
       askedMillis = now;
       upstreams.stream().filter(Upstream::hasReported).forEach(Upstream::wantReport);

@@ -58,6 +58,7 @@ public final class LoadedStory {
   private final CoalescingTimer sealing;
   private long meteredUnsavedBytes;
   private int adoptedPages;
+  private final boolean cameWithALog;
   private boolean sealedAny;
   private boolean dropped;
 
@@ -76,6 +77,7 @@ public final class LoadedStory {
     this.clusterTime = clusterTime;
     this.owner = owner;
     replica = loaded.replica();
+    cameWithALog = !replica.unsettled().isEmpty();
     access =
         new AppliedAccess(
             id,
@@ -133,6 +135,11 @@ public final class LoadedStory {
 
   public boolean isDropped() {
     return dropped;
+  }
+
+  /// Whether it had unsaved steps on this disk when it was loaded, as after a crash.
+  public boolean cameWithALog() {
+    return cameWithALog;
   }
 
   public boolean hasUnsaved() {

@@ -21,7 +21,8 @@ import org.quillhouse.text.codec.MalformedException;
 /// The source's side of the copying: it answers a [FetchRange] from this node's disk. For the
 /// node's thread, but the reading and encoding are done off it.
 public record RangeReader(NodeContext context, Cluster cluster, UnreadableStories unreadable) {
-  /// A node that is short of CPU for its keys answers later, and so is asked less often.
+  /// A node that is short of CPU for its keys answers later, and so is asked less often. The delay
+  /// is in proportion to the range's size.
   ///
   /// @throws MalformedException if it asks for a story of another shard
   public void answer(FetchRange asked, Consumer<byte[]> asker) {
@@ -30,7 +31,11 @@ public record RangeReader(NodeContext context, Cluster cluster, UnreadableStorie
         || !namesIn(asked.wanted()).stream().allMatch(it -> shards.of(it) == asked.shard())) {
       throw new MalformedException("a range that is in no shard");
     }
-    context.clock().schedule(context.slackMillis(), () -> read(asked, asker));
+    context
+        .clock()
+        .schedule(
+            RangeSizes.restMillis(asked.maxBytes(), context.slackMillis()),
+            () -> read(asked, asker));
   }
 
   /// It starts again if the shard changes meanwhile, so that the claim is true of what was read.

@@ -23,6 +23,12 @@ final class RangeSizes {
     return Math.min(GROWTH * rangeBytes, Protocol.MAX_RANGE_BYTES);
   }
 
+  /// How long a node that is short of CPU rests for a range. A full one costs all its slack, which
+  /// can be 1.5 s, so the few keys that a home has missed must not.
+  static long restMillis(long rangeBytes, long slackMillis) {
+    return slackMillis * Math.min(rangeBytes, Protocol.MAX_RANGE_BYTES) / Protocol.MAX_RANGE_BYTES;
+  }
+
   static boolean fit(int bytesUnderWay) {
     return bytesUnderWay <= MAX_BYTES_UNDER_WAY;
   }

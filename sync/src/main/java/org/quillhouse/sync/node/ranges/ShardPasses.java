@@ -132,18 +132,18 @@ final class ShardPasses {
   }
 
   private void write(Pass pass, Peer source, ClusterReply.Range range) {
-    writer.write(
+    var delivery =
         new RangeWriter.Delivery(
-            pass.shard, pass.generation, source, range.completeness(), range.stories(), true),
-        _ -> onWritten(pass, range.last()));
+            pass.shard, pass.generation, source, range.completeness(), range.stories(), true);
+    writer.write(delivery, _ -> onWritten(pass, range.last(), delivery.sizeBytes()));
   }
 
   /// A node that is short of CPU for its keys waits between ranges.
-  private void onWritten(Pass pass, Optional<String> last) {
+  private void onWritten(Pass pass, Optional<String> last, long bytes) {
     context
         .clock()
         .schedule(
-            context.slackMillis(),
+            RangeSizes.restMillis(bytes, context.slackMillis()),
             () -> {
               bytesUnderWay -= pass.rangeBytes;
               pass.rangeBytes = RangeSizes.after(pass.rangeBytes);

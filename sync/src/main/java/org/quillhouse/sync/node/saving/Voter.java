@@ -32,6 +32,10 @@ final class Voter {
   /// Rises whenever the pledges that are waiting to be witnessed may no longer be true.
   private int generation;
 
+  /// Whether the last report to all may have counted. One that says "still not" is not worth
+  /// sending.
+  private boolean wasInSync;
+
   Voter(Upstreams upstreams, EditSenders senders, FollowedStory followed) {
     this.upstreams = upstreams;
     this.senders = senders;
@@ -41,6 +45,7 @@ final class Voter {
     this.writeQuorum = followed.writeQuorum();
     this.readQuorum = followed.readQuorum();
     this.shard = story.shard();
+    this.wasInSync = sync.isInSync();
   }
 
   /// Votes for how far this node's disk has these authors.
@@ -108,7 +113,10 @@ final class Voter {
     generation++;
     vote(story.replica().openVotes());
     pledge(story.replica().openPledges());
-    reportToAll();
+    if (sync.isInSync() || wasInSync) {
+      reportToAll();
+    }
+    wasInSync = sync.isInSync();
     story.settle();
   }
 

@@ -142,6 +142,7 @@ class ShardTest {
     node.start();
     node.b.connect();
     node.c.connect(DiskProgress.NONE);
+    node.pass(400);
     node.b.matches(Completeness.COMPLETE);
     node.c.matches(Completeness.COMPLETE);
     assertThat(node.shard().isInSync()).isFalse();

@@ -8,6 +8,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.storage.ShardDigests;
 import org.quillhouse.sync.node.storage.StoryForm;
+import org.quillhouse.sync.protocol.ClusterReply;
+import org.quillhouse.sync.protocol.ClusterRequest;
 import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
@@ -101,6 +103,37 @@ class SourceSummariesTest {
 
     assertThat(node.shard().takesUnsavedFrom("b", Completeness.COMPLETE)).isTrue();
     assertThat(node.shard().takesUnsavedFrom("b", Completeness.PARTIAL)).isFalse();
+  }
+
+  @Test
+  void theStoryIsComparedAgainWithASourceThatHasBeenVerifiedAndMayHaveItsPledgesBack() {
+    node.c.summarize(Completeness.COMPLETE, NO_STORY);
+    node.b.matches(Completeness.UNVERIFIED);
+    node.copyOrders.removeLast().done().accept(true);
+    node.pass(100);
+
+    node.b.matches(Completeness.COMPLETE);
+
+    assertThatItIsLoadedForB();
+  }
+
+  @Test
+  void shardsThatWaitForASecondSourceAreNotAllComparedTenTimesASecond() {
+    List<ClusterReply.Summary> all =
+        node.cluster().shards().all().stream()
+            .map(it ->
+                new ClusterReply.Summary(
+                    it.index(), it.fingerprint(), Completeness.COMPLETE, List.of(), 0))
+            .toList();
+    node.b.reply(new ClusterReply.Summaries(all));
+    node.b.requests.clear();
+
+    node.pass(100);
+
+    assertThat(node.b.requests)
+        .filteredOn(ClusterRequest.Compare.class::isInstance)
+        .singleElement()
+        .satisfies(it -> assertThat(((ClusterRequest.Compare) it).shards()).hasSize(64));
   }
 
   private void assertThatItIsLoadedForB() {
