@@ -41,7 +41,7 @@ function draft(writing: Writing, stop: string, length: number): string {
 function backlog(story: Replica, user: string, writing: Writing, of: Case, count: number): Edit[] {
   const replica = Replica.of(structuredClone(story.image("with its order")));
   const author = Author.of(user, "0000000000000001");
-  const letters = draft(writing, of.stop, count);
+  const letters = draft(writing, of.stop, count + 1);
   for (let key = 0; key < count; ) {
     let at = writing.below(replica.length);
     const deletes = writing.below(10) === 0;
