@@ -83,9 +83,6 @@ export class SweepReading {
   readonly #ends = new Uint8Array(StretchTable.ROWS);
   /** For the touches that `#addTouched` has seen in this reading, their time or `MIXED`. */
   readonly #times = new Int32Array(StretchTable.TOUCHES);
-  /** After `#addPlainRows`, what is left of the reach, and how many of the last rows that it added were steady. */
-  #plainRoom = 0;
-  #plainSteady = 0;
   #awareness: Awareness | undefined;
   #run: PlainRun | undefined;
   #known: AwarenessTable | undefined;
@@ -135,13 +132,6 @@ export class SweepReading {
     let sinceStop = Infinity;
     let row = origin + way;
     for (; room > 0; row += way) {
-      if (this.#known && sinceStop >= 2 * LOOK_BEHIND) {
-        const added = this.#addPlainRows(row, way, room);
-        steady = this.#plainSteady < added ? this.#plainSteady : steady + added;
-        room = this.#plainRoom;
-        row += way * added;
-        if (room <= 0) break;
-      }
       if (row === table.end || row < table.start) {
         const outcome = way > 0 ? table.append() : table.prepend();
         if (outcome === "no more") break;
@@ -196,55 +186,6 @@ export class SweepReading {
     this.rowsRead += Math.abs(row - origin) - skipped;
     if (room <= 0) this.isCut = true;
     return true;
-  }
-
-  /**
-   * Does the same for rows that are not deleted, end no sentence, and are wholly past or wholly unaware by the run's
-   * `AwarenessTable`. After backlogs most are, and the two kinds alternate at random, so this has no branch on which it is.
-   * Returns how many it has added.
-   */
-  #addPlainRows(first: number, way: 1 | -1, reach: number): number {
-    const { offset, size, touches, firstTouch, lowest, log, start, end } = this.#table;
-    const { row: rows, from, to, born, died, diedOnScreen, edited, met } = this;
-    const ends = this.#ends;
-    const entries = this.#entries;
-    const free = way > 0 ? 2 * SIDE - MAX_SIZE - this.end : this.start - MAX_SIZE;
-    const most = Math.min(free, way > 0 ? end - first : first + 1 - start);
-    let at = way > 0 ? this.end : this.start - 1;
-    let room = reach;
-    let steady = 0;
-    let anyUnaware = 0;
-    let added = 0;
-    for (let row = first; added < most && room > 0; row += way, at += way, added++) {
-      const touch = firstTouch[row] as number;
-      const entry = (log[touch] as number) * ENTRY_SIZE;
-      if (touches[row] !== 1 || ends[row] !== NO_END || entry >= entries.length) break;
-      const count = size[row] as number;
-      const low = lowest[touch] as number;
-      const high = low + count - 1;
-      // Each of these is -1 or 0.
-      const isPast = (high - (entries[entry + PAST_TO] as number)) >> 31;
-      const isUnaware =
-        ((high - (entries[entry + UNAWARE_TO] as number)) &
-          ~(low - (entries[entry + UNAWARE_FROM] as number))) >>
-        31;
-      if ((isPast | isUnaware) === 0) break;
-      rows[at] = row;
-      from[at] = offset[row] as number;
-      to[at] = offset[row + 1] as number;
-      born[at] = (PAST & isPast) | (UNAWARE_OF_ALL & isUnaware);
-      met[at] = (FUTURE & isPast) | (UNAWARE_OF_ALL & isUnaware);
-      died[at] = diedOnScreen[at] = edited[at] = FUTURE;
-      room -= count + (STEP_COST & isUnaware);
-      steady = (steady + 1) & isPast;
-      anyUnaware |= isUnaware;
-    }
-    if (way > 0) this.end += added;
-    else this.start -= added;
-    if (anyUnaware) this.hasUnaware = true;
-    this.#plainRoom = room;
-    this.#plainSteady = steady;
-    return added;
   }
 
   #giveUp(rows: number): false {
