@@ -160,6 +160,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A suggestion is a comment, and accepting it is a script's write](decisions/suggestions.md)
 - [The suite runs in stages](decisions/suite-in-stages.md)
 - [The suite on two cores](decisions/suite.md)
+- [The review sweeps the text after many edits](decisions/sweeping-the-text.md)
 - [A table is a grid on the screen, and lines with tabs in the story](decisions/table-grid.md)
 - [One rule keeps a table's cells](decisions/table-rule.md)
 - [Takes](decisions/takes.md)

@@ -34,6 +34,8 @@ A swap gives the bursts that came meanwhile other numbers. So nothing may keep a
 
 ## The screen first
 
+[A sweep](sweeping-the-text.md) has since replaced what this section describes.
+
 When a round of the review has over 10,000 new steps, `CardPreview` judges the steps on the screen out of turn, by the same rule. Its cards are only underlined. They are never listed or checked, since it knows nothing of
 steps further off. A property test demands that a preview of a whole story has the same ranges as the review.
 

@@ -4,12 +4,13 @@ There is no patch. This is what [the bulk merge](../decisions/merging-in-a-worke
 
 ## The review
 
-- **Make it cheaper before moving it.** Each edit reads its surroundings twice, by itself. After fifty scattered backlogs that is an estimated 44 minutes on any thread.
-  The edits of one sentence could share one reading: its stretches, their text and their steps are the same for all, and only the labels differ.
-- A worker can be given `Replica.image` and the annotations, and then each slice's edits. But it must send back cards, and not clashes: two million clashes would put the work back on the page's thread.
-  `wordings.ts` and a check read a card's clashes and steps, so they would have to ask the worker.
-- `Review.finish` answers a sign-off at once today. With a worker it must wait for an answer that names the version it speaks of.
-- An excerpt's sign-off still waits for the whole story. `CardPreview` is not enough for that, since it misses clashes whose own steps lie outside the range, such as a PUT that shifts rows.
+[A sweep](../decisions/sweeping-the-text.md) has made it about a hundred times as cheap, but it still shares the page's thread with typing and drawing.
+
+- A worker can be given `Replica.image` and the annotations, and then each slice's edits. It would send back `ClashGroup`s, which are packed already, so cards and wordings could stay in the page.
+- The merge's worker has such a copy just before it hands it over. Keeping one there costs about 400 MB after fifty scattered backlogs.
+- Sweeps of different passages need nothing of each other, so several workers could share one.
+- `PassageReview` already lets a sign-off wait for an answer that comes later.
+- While a sweep runs, a round judges a new key's passage even if the sweep has yet to get there. With 150 typists who lack the backlogs, that was a third of the review's time.
 
 ## Opening
 
