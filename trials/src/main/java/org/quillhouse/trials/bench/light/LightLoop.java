@@ -22,9 +22,6 @@ public final class LightLoop extends SingleThreadIoEventLoop {
   /// After a turn with this many sockets, more are surely ready.
   private static final int BUSY_SOCKETS = 16;
 
-  /// A key that is due waits for at most so many reads, which take about 2 ms.
-  private static final int MOST_SOCKETS_A_TURN = 128;
-
   private static final long ORIGIN_NANOS = System.nanoTime();
 
   private final Map<String, SharedStory> stories = new HashMap<>();
@@ -54,9 +51,7 @@ public final class LightLoop extends SingleThreadIoEventLoop {
 
   LightLoop(Consumer<Throwable> onFailure) {
     super(
-        null,
-        new DefaultThreadFactory("light-laptops", /* daemon= */ true),
-        Transport.handlers(MOST_SOCKETS_A_TURN));
+        null, new DefaultThreadFactory("light-laptops", /* daemon= */ true), Transport.handlers());
     this.onFailure = onFailure;
   }
 
