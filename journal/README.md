@@ -97,6 +97,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [One ledger for each story](decisions/ledger.md)
 - [Speed changes that were left out of 0.3.0](decisions/left-out-of-0.3.0.md)
 - [The editor adapts to a paragraph's line end and direction](decisions/line-ends-and-direction.md)
+- [A list waits only for what it lacks, and the indexer asks the core once for 32 stories](decisions/lists-under-load.md)
 - [Winning back the cost of transactions](decisions/loading.md)
 - [Lists that a restore has lost](decisions/lost-lists.md)
 - [A machine with many cores](decisions/many-cores.md)
@@ -202,6 +203,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The figures of release 0.2.0](runs/final-figures.md)
 - [A first try at breaking scripts' writes, restores and the heap budget](runs/first-try-at-scripts-and-restores.md)
 - [A first try at breaking the editor](runs/first-try-at-the-editor.md)
+- [What the tail of five desks is made of](runs/five-desks-tail.md)
 - [The full-size fault run at c5000d44 lost nothing, and failed](runs/full-size-in-0.3.0.md)
 - [The limits, checked](runs/limits-checked.md)
 - [New simulator seeds, after the last change to the rules in 0.3.0](runs/new-seeds-in-0.3.0.md)

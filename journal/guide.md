@@ -117,6 +117,8 @@ The [words](#words) that the entries share are at the end.
 | [Laptops' sockets](decisions/laptops-sockets.md) | They have threads of their own, and a turn crosses to them once. |
 | [A crowd's nodes](decisions/crowd-nodes.md) | A crowd gets one node for every 110 laptops. Links still grow with the cluster. |
 | [Five desks](decisions/five-desks.md) | One generator drives any number of desks, on any release's nodes. |
+| [Lists under load](decisions/lists-under-load.md) | The indexer waited for the core for each story. Search now takes a third of the processor time that it did. |
+| [The tail of five desks](runs/five-desks-tail.md) | It is the collector, and waits for a processor. No setting removed it, and the target is missed. |
 
 ## Laptops and the editor
 
