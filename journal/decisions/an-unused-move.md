@@ -43,7 +43,7 @@ So the two homes that stay are verified against the old three, as if nothing had
 | `forger reboot_b rebase` | 16,587,828 | Holds |
 | `snapshot_a two_records`, in which two old homes' word is enough | | **Leaves a saved step on one disk** |
 
-We first ran it with `rollback reboot`, which passed 20 million states without finding even the planted fault. A rolled-back disk there knows that it is a copy, so it never took part. Nothing with all four machines rebooting has finished, and nor has a forger together with a snapshot or a wiped disk.
+We first ran it with `rollback reboot`, which passed 20 million states without finding even the planted fault. A rolled-back disk there knows that it is a copy, so it never took part. No run has finished with a forger together with a snapshot or a wiped disk. [A review](../runs/the-copier-reviewed.md) later finished one in which all four machines reboot.
 
 ## What is left
 

@@ -66,3 +66,9 @@ We did not stage a loss. It would take more than this, since A subscribes to the
 ## The simulator
 
 With the new check, 1,000 new seeds and 600 of `--disputes` passed on the code as we found it.
+With `equal-digests-of-two` planted, the new check fails the 175th seed of `--disputes`. It fails none of 300 aimed at `lone_witness`, and none of 300 aimed at `wiped_disk`.
+
+## What was not checked
+
+`forger snapshot_a` with the unused move had not finished after fourteen minutes on a busy core. `next_loss` covers the missing pledge there, but not a rival that is already on a disk.
+The model still has no bytes, so the join of two copies rests on reading, its unit tests and the simulator.

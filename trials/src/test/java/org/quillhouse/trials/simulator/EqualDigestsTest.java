@@ -1,11 +1,13 @@
 package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
 import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Section;
@@ -125,6 +127,20 @@ class EqualDigestsTest {
 
     assertThat(homes).allMatch(home -> scene.awaitInSync(home, 2_000));
     assertThat(homes).allMatch(home -> nodeOf(home).meter(Meter.STORIES_REPAIRED_TOTAL) > 0);
+  }
+
+  @Test
+  void theOracleNoticesWordsThatHaveNeitherThreeCopiesNorTwoPledges() {
+    scene.partition(List.of(c));
+    save("guilty");
+    List<DurableState> disks = homes.stream().map(home -> home.durableState().copy()).toList();
+    int shard = ScriptedWorld.SHARDS.of(STORY);
+    scene.world.oracle.checkReadyForALoss(shard, disks);
+
+    disks.getFirst().apply(List.of(new Disk.Delete(DiskLayout.batch(STORY, Section.PLEDGED, 0))));
+
+    assertThatThrownBy(() -> scene.world.oracle.checkReadyForALoss(shard, disks))
+        .hasMessageContaining("neither three copies nor two pledges");
   }
 
   private Author save(String words) {
