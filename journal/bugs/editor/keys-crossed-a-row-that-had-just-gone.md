@@ -8,6 +8,8 @@ Tab after a deleted column, and Down after a deleted row, changed the wrong figu
 **Cause.** A press was aimed at the screen as it had been, but a key that counts cells counted those of the present table.
 
 **Fix.** A move or a paste that leaves its cell is refused if it would cross a row or column that a colleague added or removed in the last second (`reshaped-tables.ts`).
-After a refused move the caret takes no key until it is placed again, since the next keys were meant for the other cell. A paste with Suggest on is not held to this, and shows in its suggestion.
+After a refused move the caret takes no key until it is placed again, since the next keys were meant for the other cell.
 
-**Test.** `changed-tables.test.ts` presses the key in the very turn in which the row leaves the screen. Its three cases failed before the fix.
+The tester found two faults in the first fix. It left out a paste with Suggest on. And it refused moves that the page makes by itself, such as the one that follows an accepted row, so it now applies only while a key is handled.
+
+**Test.** `changed-tables.test.ts` presses the key in the very turn in which the row leaves the screen. Each of its cases failed before its fix.

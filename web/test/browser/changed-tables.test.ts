@@ -1,6 +1,7 @@
 import { expect, test } from "vitest";
 import { arrive } from "./support/fixtures";
 import { clickCell, command, copied, hasRows, twoWithRows } from "./support/spreadsheet";
+import { acceptFirst } from "./support/suggesting";
 import type { Tab } from "./support/tab";
 import { replace, twoWith } from "./support/two-writers";
 
@@ -165,4 +166,37 @@ test("typing over a selection that a colleague has replaced says so", async () =
   await ana.type("14");
 
   await ana.page.getByText("Your selection had changed.").waitFor({ timeout: 5_000 });
+});
+
+test("a suggested column is refused too, if a colleague has just deleted one of its rows", async () => {
+  const [ana, ben] = await twoWithRows(RESULTS);
+  await ana.button("Suggest").click();
+  await clickCell(ana, 1, 1);
+  await onceGone(ana, "Tory", copied("13,000\n9,900"));
+
+  await clickCell(ben, 2, 0);
+  await command(ben, "Delete the row");
+
+  await ana.page.getByText("has just changed the rows or columns").waitFor({ timeout: 5_000 });
+  expect(await ana.editor.locator("ins").count()).toBe(0);
+});
+
+test("a caret follows its suggested row into the story, with no refusal", async () => {
+  const [ana, ben] = await twoWithRows(RESULTS);
+  await ana.button("Suggest").click();
+  await ana.caretAfter("31");
+  await ana.press("Enter");
+  await ana.type("Green");
+  for (const cell of ["2,000", "6.6", "1"]) {
+    await ana.press("Tab");
+    await ana.type(cell);
+  }
+  await ana.says("Saved");
+  await expect.poll(() => ben.text()).toContain("6.6\t1");
+
+  await ben.button(/^Comments/).click();
+  await acceptFirst(ben);
+
+  await hasRows(RESULTS.replace("31\n", "31\nGreen|2,000|6.6|1\n"), ana, ben);
+  expect(await ana.page.getByText("has just changed the rows or columns").count()).toBe(0);
 });

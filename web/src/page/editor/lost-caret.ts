@@ -50,6 +50,15 @@ export function lostCaret(onRefused: (reason: string) => void): Extension {
     if (why !== undefined) onRefused(why);
     return why !== undefined;
   };
+  /** Whether a key that goes from cell to cell is being handled. The page moves the caret by itself too. */
+  let isStepping = false;
+  const onKey = ({ key }: KeyboardEvent, view: EditorView) => {
+    if (/^(Arrow|Home|End)/.test(key)) place(view);
+    isStepping = /^(Arrow|Home|End|Tab)/.test(key);
+    queueMicrotask(() => {
+      isStepping = false;
+    });
+  };
   /** These may leave the caret where it has fallen, and still choose that place. */
   const place = (view: EditorView) => {
     const { selection } = view.state;
@@ -61,7 +70,7 @@ export function lostCaret(onRefused: (reason: string) => void): Extension {
     // The filter of the lowest precedence runs first.
     Prec.lowest(
       EditorState.transactionFilter.of((transaction) => {
-        if (!isStepAcrossReshaping(transaction))
+        if (!isStepping || !isStepAcrossReshaping(transaction))
           return isAtCaret(transaction) && refuses(transaction.startState) ? [] : transaction;
         onRefused(NOT_MOVED);
         return { effects: notMoved.of(null) };
@@ -78,12 +87,12 @@ export function lostCaret(onRefused: (reason: string) => void): Extension {
     ),
     EditorView.domEventObservers({
       click: (_, view) => place(view),
-      keydown: ({ key }, view) => void (/^(Arrow|Home|End)/.test(key) && place(view)),
+      keydown: onKey,
     }),
   ];
 }
 
-/** A press has its own rule, and a search or a jump to a far line names no cell by counting. */
+/** A jump to a far line names no cell by counting. */
 function isStepAcrossReshaping(transaction: Transaction): boolean {
   const { startState, selection, docChanged } = transaction;
   const isByKey = transaction.annotation(Transaction.userEvent) === "select";

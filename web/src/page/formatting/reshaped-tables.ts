@@ -34,6 +34,17 @@ export const reshapings = StateField.define<readonly (Range & { untilMillis: num
   },
 });
 
+/** The refusal of a paste that would fill these ranges with cells, if it is to be refused. */
+export function refusalOfCells(
+  state: EditorState,
+  pasted: readonly { text: string }[],
+  ranges: readonly Range[],
+): string | undefined {
+  const isBlock = pasted.some(({ text }) => /[\t\n]./.test(text));
+  if (!isBlock || !crossesReshaping(state, ranges)) return undefined;
+  return `${RESHAPED} Look at the table, and try again.`;
+}
+
 /** Whether the way from a caret in a row to some ranges leaves its cell, and crosses such a place. */
 export function crossesReshaping(state: EditorState, ranges: readonly Range[]): boolean {
   const recent = state.field(reshapings, false) ?? [];

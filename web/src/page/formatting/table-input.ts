@@ -15,7 +15,7 @@ import { columnTraces } from "./column-traces";
 import { selectedLooks } from "./commands";
 import { formattedAs } from "./edit-plan";
 import { asMoved } from "./formatted-copy";
-import { crossesReshaping, RESHAPED } from "./reshaped-tables";
+import { refusalOfCells } from "./reshaped-tables";
 import { cellAt, isRow, tableAround, tabs, widthOf } from "./table";
 import { tableKeys } from "./table-keys";
 import { type Edit, keepingCells } from "./table-rule";
@@ -62,8 +62,9 @@ export function tableInput(story: Story, onRefused: (reason: string) => void): E
       onRefused(typeof kept === "string" ? kept : CHANGED);
       return [];
     }
-    if (asked.some(({ text }) => /[\t\n]./.test(text)) && crossesReshaping(state, kept.edits)) {
-      onRefused(`${RESHAPED} Look at the table, and try again.`);
+    const refusal = refusalOfCells(state, asked, kept.edits);
+    if (refusal) {
+      onRefused(refusal);
       return [];
     }
     if (kept.edits.length === 0 && state.selection.main.empty) return [];

@@ -22,6 +22,7 @@ import { cellSelection } from "../formatting/cell-caret";
 import { formattedAs } from "../formatting/edit-plan";
 import { asMoved } from "../formatting/formatted-copy";
 import { pendingLooks } from "../formatting/kept-formatting";
+import { refusalOfCells } from "../formatting/reshaped-tables";
 import { type Edit, keepingCells } from "../formatting/table-rule";
 import { icon } from "../icons";
 import { originsOfEach } from "../origins";
@@ -271,6 +272,12 @@ export class Suggesting {
     const kept = keepingCells(old.doc, old, asked, selected && { ...selected, column });
     if (typeof kept === "string") return this.#refuse(kept);
     if (kept?.edits.length === 0) return [selecting(old, kept.caret)];
+    const inStory = ({ from, to }: Range) => ({
+      from: old.placeOf(from).at,
+      to: old.placeOf(to).at,
+    });
+    const refusal = kept && refusalOfCells(state, asked, kept.edits.map(inStory));
+    if (refusal) return this.#refuse(refusal);
     const edits = kept?.edits ?? asked;
     if (edits.length > MAX_AT_ONCE || edits.some(({ text }) => isTooLong({ from: 0, to: 0, text })))
       return this.#refuse(TOO_LARGE);
