@@ -28,7 +28,7 @@ public final class FileKinds {
           new Kind("a web page", "<!doctype html|<html\\b"),
           new Kind(
               "XML, such as NewsML-G2",
-              "<\\?xml|<news(?:Item|Message)\\b|<[\\w:]++[^<>]*+>\\r?\\n\\s*+<[\\w:]"),
+              "<\\?xml|<news(?:Item|Message)\\b|<(?:!--|[\\w:]++)[^<>]*+>\\r?\\n\\s*+<[\\w:]"),
           new Kind(
               "an e-mail",
               "(?:From [^\\r\\n]*+\\r?\\n)?"

@@ -141,6 +141,7 @@ class NinjsReaderTest {
     assertThat(kindOf("\u00ef\u00bb\u00bf<?xml version='1.0'?><newsItem>")).contains("NewsML-G2");
     assertThat(kindOf("<contentMeta>\n  <located qcode='a'>")).contains("NewsML-G2");
     assertThat(kindOf("\n<contentMeta>\n  <located qcode='a'>")).isEmpty();
+    assertThat(kindOf("<!-- Listing 1 -->\n<newsItem>")).contains("NewsML-G2");
     assertThat(kindOf("<Embargoed> until noon")).isEmpty();
     assertThat(kindOf("Received: by a\r\n\tfor b\r\nFrom: Ana\r\n\r\nToll")).contains("e-mail");
     assertThat(kindOf("From: Ana\nTo: desk\nSubject: Toll\n\nTwelve")).contains("e-mail");
