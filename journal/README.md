@@ -127,11 +127,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Sharing a node among users](decisions/quotas.md)
 - [Refills and moves copy ranges of keys](decisions/ranges.md)
 - [The read quorum](decisions/read-quorum.md)
+- [The rehearsal includes a failure](decisions/rehearsing-a-failure.md)
 - [A text that is put again and again goes quiet](decisions/repeated-puts.md)
 - [Replication: who decides that an edit is saved, and what a node keeps](decisions/replication.md)
 - [Restarting a rack on a starved machine](decisions/restarting.md)
 - [Restore selection never deletes a wholly new sentence](decisions/restore-beside-new-sentences.md)
 - [Restricted stories](decisions/restricted-stories.md)
+- [Holds and kills pass the typing](decisions/right-of-way.md)
 - [Saturation: fewer, larger offers](decisions/saturation.md)
 - [A script's write marks the difference](decisions/script-formatting.md)
 - [A script's write names its text, and takes the story's turn](decisions/script-writes.md)

@@ -40,7 +40,7 @@ The nodes were cold and had no AOT cache, and **the machine was busy with other 
 We think that the bound made a ping wait five turns or more, behind 670 users, so that laptops left and their handshakes filled the node. We blamed the priorities and then the shedder first,
 and neither was the main cause. A shorter turn needs pings to pass the queue.
 
-**At four times the load this is still somewhat worse than 0.3.0.** The worst hold or kill took 5.1 s against 2.7, and the worst key was saved or told after 4.9 s against 2.8, so the 2 s are missed.
+[A later entry](right-of-way.md) follows this up. **At four times the load this is still somewhat worse than 0.3.0.** The worst hold or kill took 5.1 s against 2.7, and the worst key was saved or told after 4.9 s against 2.8, so the 2 s are missed.
 At the usual load they were 2.0 s against 5.0, and 4.1 against 3.6. `bench overload` was not run.
 
 ## The benchmark

@@ -16,9 +16,12 @@
 
 The laptops' four are in both languages.
 
+A sixth showed only after other changes had redrawn the seeds: one took 227 ms, and of 500 more one took 143. We traced that one. The standby read the hedge at once, had two votes, and then waited 112 ms
+for the third, from the very node that it stood in for. A node that owes a standby an acknowledgement now asks for pledges at once. The seed of 227 ms was not traced.
+
 **What failed.** We first distrusted a peer for two *suspicions* of 150 ms. A peer is only watched while a story needs it, so small stories' standbys saw too few.
 With that and the second and fifth fixes, 7 seeds in 100 still failed, and the worst took 566 ms. Heartbeats are asked for all the time.
 
-**Result.** Of the seeds 1 to 200 the median is 68 ms and the worst 74, in simulated time, after the first 2 s of loss. The fixes were not measured one by one.
+**Result.** Of the seeds 1 to 200 the median is 68 ms and the worst 74, after the first five fixes, in simulated time, after the first 2 s of loss. The fixes were not measured one by one.
 
-**Test.** `StandInTest.soItIsWhicheverPacketsItLoses`. It ran seeds 2 to 200 and stopped at its first failure. It now runs 16 to 45, of which three failed before, since a seed takes 2 s. Its neighbour has 1 to 15.
+**Test.** `StandInTest.soItIsWhicheverPacketsItLoses`. It runs seeds 2 to 200, in parallel. We first cut it to 30 seeds, to save time, and a second reader rightly refused that.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -115,11 +116,12 @@ class StandInTest {
   /// Each cause of a long wait showed in only a few seeds of a hundred.
   @Test
   void soItIsWhicheverPacketsItLoses() {
-    for (int seed = 16; seed <= 45; seed++) {
-      assertThat(longestWaitBesideALossyRack(seed))
-          .as("the longest wait for a key, with seed %d", seed)
-          .isLessThan(200);
-    }
+    IntStream.rangeClosed(2, 200)
+        .parallel()
+        .forEach(seed ->
+            assertThat(new StandInTest().longestWaitBesideALossyRack(seed))
+                .as("the longest wait for a key, with seed %d", seed)
+                .isLessThan(200));
   }
 
   private long longestWaitBesideALossyRack(int seed) {

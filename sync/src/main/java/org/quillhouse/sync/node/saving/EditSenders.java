@@ -13,6 +13,9 @@ public interface EditSenders {
 
   boolean hasNode(String name);
 
+  /// Whether a standby waits here for keys that its own node, often a home, was late with.
+  boolean hasLateKeys();
+
   /// Runs `saving`, which saves only what `source` has saved. If no other node follows this one,
   /// those edits are not streamed back.
   void withoutEchoTo(NodeSender source, Runnable saving);

@@ -31,6 +31,7 @@ final class PledgeRound {
   static final int OVERDUE_MILLIS = Connection.MAX_DEFERRAL_MILLIS + 150;
 
   private final Upstreams upstreams;
+  private final EditSenders senders;
   private final OvertakenWrites overtakenWrites;
   private final LoadedStory story;
   private final CopyRules copyRules;
@@ -41,11 +42,13 @@ final class PledgeRound {
 
   PledgeRound(
       Upstreams upstreams,
+      EditSenders senders,
       OvertakenWrites overtakenWrites,
       FollowedStory followed,
       NodeContext context,
       ThirdVoteWaits waits) {
     this.upstreams = upstreams;
+    this.senders = senders;
     this.overtakenWrites = overtakenWrites;
     this.story = followed.story();
     this.copyRules = followed.copyRules();
@@ -143,7 +146,7 @@ final class PledgeRound {
   }
 
   private void awaitThirdVote(AuthorProgress progress, int count, long nowMillis, boolean isTimed) {
-    boolean mayCome = upstreams.healthyHomes() == Placement.HOMES;
+    boolean mayCome = upstreams.healthyHomes() == Placement.HOMES && !senders.hasLateKeys();
     waits.add(
         new ThirdVoteWaits.Wait(this, progress, progress.ballot(), count, nowMillis, isTimed),
         mayCome);

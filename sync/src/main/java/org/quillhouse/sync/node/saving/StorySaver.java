@@ -84,7 +84,8 @@ public final class StorySaver {
     forwarder = new EditForwarder(replica, upstreams, savedNotices, context);
     var overtakenWrites = new OvertakenWrites(forwarder, followed, context);
     pledgeRound =
-        new PledgeRound(upstreams, overtakenWrites, followed, context, services.thirdVoteWaits());
+        new PledgeRound(
+            upstreams, senders, overtakenWrites, followed, context, services.thirdVoteWaits());
     var limits =
         new AdmissionLimits(
             story,

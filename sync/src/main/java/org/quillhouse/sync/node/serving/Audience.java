@@ -158,6 +158,11 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     return pageChecks;
   }
 
+  @Override
+  public boolean hasLateKeys() {
+    return standbys.owesAcks();
+  }
+
   Standbys standbys() {
     return standbys;
   }

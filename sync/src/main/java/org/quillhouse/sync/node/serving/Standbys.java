@@ -256,6 +256,10 @@ final class Standbys {
     takeOffer(Objects.requireNonNull(standbys.get(subscriber)));
   }
 
+  boolean owesAcks() {
+    return !awaitingAcks.isEmpty();
+  }
+
   void acknowledge() {
     if (!awaitingAcks.isEmpty()) {
       awaitingAcks.removeIf(this::acknowledge);
