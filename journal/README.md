@@ -13,6 +13,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A key as one batch, and what is left of its cost](decisions/a-key-as-one-batch.md)
 - [What a key costs between the homes](decisions/a-key-between-homes.md)
 - [A key cancels a PUT that it overtakes](decisions/a-key-cancels-a-put.md)
+- [A key's garbage, and guests that leave](decisions/a-keys-garbage-and-guests.md)
 - [A customer's known place always wins](decisions/a-known-place-always-wins.md)
 - [A press takes the letter that its user saw](decisions/a-press-takes-what-was-seen.md)
 - [A restore is a merge](decisions/a-restore-is-a-merge.md)
@@ -89,6 +90,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a blackout a node catches up first, and opens stories afterwards](decisions/in-sync-before-opening.md)
 - [The independent check, after the last fixes](decisions/independent-check.md)
 - [A story is kept offline by opening it and closing it](decisions/keep-offline.md)
+- [A key goes ahead of the news](decisions/keys-ahead-of-the-news.md)
 - [The laptop's store, and when it leaves a node](decisions/laptop.md)
 - [Laptops' sockets have threads of their own, and a turn crosses to them once](decisions/laptops-sockets.md)
 - [A large transaction's turn on the core](decisions/large-transactions.md)

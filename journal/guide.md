@@ -38,6 +38,8 @@ The [words](#words) that the entries share are at the end.
 | [A key between the homes](decisions/a-key-between-homes.md) | Passive homes stay passive. One frame a turn was built, gained nothing, and was removed. |
 | [Ranges](decisions/ranges.md) | A refill copies quiet stories as bytes, about thirty times as fast. Anti-entropy is still the only proof. |
 | [A key as one batch](decisions/a-key-as-one-batch.md) | A key enters as the same checked batch as a page. Halving its whole cost is missed. |
+| [A key's garbage, and guests that leave](decisions/a-keys-garbage-and-guests.md) | One change a key for the disk, repeats skipped unread, and guests gone in 2 s. A quarter less garbage; halving the time is missed again. |
+| [A key goes ahead of the news](decisions/keys-ahead-of-the-news.md) | The other homes judge for themselves that they have no news, so a save takes one round trip and not two. |
 
 ## Failures
 

@@ -7,6 +7,7 @@ We built this once and removed it for its cost, as the later sections tell. Rest
 because a wrong answer comes before speed.
 
 [A later entry](a-key-as-one-batch.md) replaced the pings by one numbered question in each turn, and won back most of the cost below.
+[Another](keys-ahead-of-the-news.md) sends a home's keys ahead with that question.
 
 ## What was built this time
 
