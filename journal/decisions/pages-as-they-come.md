@@ -21,7 +21,37 @@ So 63 laptops on 24 threads need a second after the last page, and more when the
 
 ## At full size
 
-The final code has not been timed on a quiet machine, so every target counts as missed.
+**Every target but an ordinary open is still missed.** Each figure is **one run** on a quiet machine of 32 cores, with nine nodes and a short warm-up. "Before" is dfaa6676, which has the old product and the larger heap.
+The host withheld about a twelfth of the processor time in both runs of `reconnect`, and the generator was late in all four runs, so only large differences count.
+The old code's 5.3 s to save is worse than its usual 2.4 to 3.3, so **no gain in saving is shown.**
+
+| `bench reconnect --typists 12`, and `bench open`, ms | Before | After | Target |
+| --- | --: | --: | --: |
+| Fifty are saved | 5,268 | 3,114 | 1,500 |
+| They are on every typist's screen | 7,773 | 5,731 | 2,000 |
+| All have caught up | 11,372 | 7,209 | 3,000 |
+| The others' saved p99 meanwhile | 1,613 | 908 | 50 |
+| The others' seen p99 meanwhile | 3,250 | 1,196 | 50 |
+| An ordinary story opens | 26 | 19 | 25, met |
+| The big story opens | 200 | 115 | 50 |
+| The last of 600 | 7,791 | 4,735 | 3,000 |
+| The last of 600 while 150 type | 9,576 | 6,857 | 3,000 |
+| The typists' saved p99 meanwhile | 304 | 409 | 50 |
+| The typists' seen p99 meanwhile | 344 | 234 | 50 |
+
+The laptops' heap still grew by 3.9 and 5.5 GB before, and not at all after. Three quarters of the others' wait among the fifty is now the wait to be saved, and we did not find its cause.
+
+### The browser
+
+This is the first quiet timing of `bench browser --nodes 3 --laptops light`, in Chromium, one run each. Nothing here changed the browser, and every target is missed.
+
+| ms | Scattered | As people type |
+| --- | --: | --: |
+| Fifty backlogs are saved | 2,301 | 334 |
+| They are shown | 10,330 | 3,308 |
+| The worst key meanwhile | 1,493 | 227 |
+| The big story opens, new; from its own copy | 1,390; 1,504 | 1,803; 1,251 |
+| Key to paint in calm, p99 | 35 | 50 |
 
 ## What each change gained
 
@@ -39,6 +69,10 @@ Samples are of 2 ms, on the cores of three homes and a guest, in one starved run
 
 Receipts were 26% of what a laptop spent on a busy story's edits, since each batch looked up the last one's authors again, in cold memory. They are now settled when the file is written, once for each author.
 That was not profiled again. Nor did we time alone the rarer snapshots among a crowd's pages, or the larger first size of a chunk's buffer.
+
+Merges now run at a low priority, which Linux heeds only with two JVM options that three benchmarks pass. At half size on six cores, the generator's lateness fell from 72 ms to 22 and 23.
+There the new code showed no gain over the old: all had caught up in 3.8 to 4.5 s against 4.2, the others' seen p99 was 228 to 559 ms against 260, and saving took 1.1 to 1.4 s against 0.9.
+Reading early takes processors from nodes that share them.
 
 One backlog of 400,000 scattered edits was saved in 1.3 s on the six cores, and the others' seen p99 was 59 ms.
 
@@ -67,6 +101,7 @@ that its laptop could not return after a restore, so R8 needs a new argument, an
 
 ## What is left
 
+- Colleagues' keys wait up to a second to be saved among fifty backlogs. Time each hop of a key there before anything else.
 - Ordering is now the largest cost of a crowd's backlogs, at 170 ns a span in twelve passes, none of which has over a fifth.
 - A key that does build on a backlog has the laptop show all the pages that it has. [Showing only those it needs](merging-once.md) was not brought back.
 - A laptop's own stored copy is still read on its own thread, a page at a time. The browser's opening is unchanged.

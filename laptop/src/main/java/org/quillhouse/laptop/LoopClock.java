@@ -3,8 +3,9 @@ package org.quillhouse.laptop;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -14,11 +15,20 @@ import org.quillhouse.sync.Clock;
 record LoopClock(EventLoop loop) implements Clock {
   private static final long ORIGIN_NANOS = System.nanoTime();
 
-  /// Shared by a process's laptops. Its threads are daemons, and end when they are idle. They leave
-  /// a quarter of the processors, so that a key need not wait for one.
+  /// Shared by a process's laptops. Its threads are daemons, and end when they are idle. They have
+  /// a low priority and leave a quarter of the processors, so that a key need not wait for one.
   private static final Executor BACKGROUND =
-      Executors.newWorkStealingPool(
-          Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
+      new ForkJoinPool(
+          Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4),
+          LoopClock::newBackgroundThread,
+          null,
+          /* asyncMode= */ true);
+
+  private static ForkJoinWorkerThread newBackgroundThread(ForkJoinPool pool) {
+    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+    thread.setPriority(Thread.MIN_PRIORITY);
+    return thread;
+  }
 
   @Override
   public long nowMillis() {
