@@ -76,8 +76,8 @@ const movedUpdate = record => {
 const unswitched = (test, keepsTerms = true) => record => {
   const { after, byId, wordsBefore } = study(record);
   const had = record.switcherPolls.flatMap(poll => poll.items).map(({ id }) => byId.get(id));
-  const stop = had.find(entry => entry && !entry.fields && test(after(entry)) && wordsBefore(entry).some(words => had.includes(words)));
-  for (const poll of record.switcherPolls) poll.items = poll.items.filter(({ id }) => id !== stop.id);
+  const { id: missed } = had.find(entry => entry && !entry.fields && test(after(entry)) && wordsBefore(entry).some(words => had.includes(words)));
+  for (const poll of record.switcherPolls) poll.items = poll.items.filter(({ id }) => id !== missed);
   if (!keepsTerms) record.calls = record.calls.filter(({ kind }) => kind !== 'terms');
 };
 const lastItems = record => record.lists.filter(each => !each.covers).flatMap(each => each.items);
