@@ -217,6 +217,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The rules of 0.4.0, tried on real processes](runs/rules-tried-in-0.4.0.md)
 - [Ten desks and the full-size fault run, on the way to 0.4.0](runs/separate-machines-in-0.4.0.md)
 - [Questions for separate machines](runs/separate-machines.md)
+- [The independent check, brought up to 0.4.0](runs/the-check-brought-up-to-0.4.0.md)
 - [The copier and two new rules, reviewed by somebody who wrote none of them](runs/the-copier-reviewed.md)
 - [Upgrading a used cluster, and first use](runs/upgrade-and-first-use.md)
 

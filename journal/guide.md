@@ -210,6 +210,7 @@ Each of these replaced code that guessed, after a loss, about a request with no 
 | [The independent check](decisions/independent-check.md) | At 1a04bef and c0786e5 every promise held, in 34 of 36 kinds of fault at full size. |
 | [Checks of the promises](runs/promise-checks.md) | One independent check, repeated, with a row for each run. |
 | [Tried as a user](runs/a-desk-tried-in-0.4.0.md) | An independent tester broke three rules of tables, and found faults in takes and import. After a purge, only a take’s title had kept the name. |
+| [The check brought up to 0.4.0](runs/the-check-brought-up-to-0.4.0.md) | The independent check judges takes, imports, purges and keys. A returning disk closes the feed for seconds, and loses nothing. |
 | [The attacks, run again](runs/attacks-run-again.md) | All 21 failed to harm f1555088. Of three earlier fixes that were attacked too, one broke. |
 | [The suite](decisions/suite.md) | It takes about 15 minutes on 32 cores. It has not passed on two since it was much smaller. |
 | [Bugs](bugs/earlier.md) | Every bug in code that was thought finished, and what found it. |

@@ -21,7 +21,7 @@ await scene(async () => {
   await a.page.getByRole('textbox', { name: 'Headline' }).click(); await a.type('Mayor on trial'); await a.editor.click(); await a.type('The jury is out after 12');
   for (const t of [a, b]) await t.button('Wire').click();
   await take(a, 'first'); await a.editor.focus(); await a.keys('Control+End'); await a.type('0 hours.'); await margins('typed on at the end of take 1');
-  await act(a, 1, 'Update', 'update'); await a.editor.focus(); await a.keys('Control+End'); await a.type(' It is back.'); await margins('a new sentence in that paragraph'); await take(a, 'rest-of-a-line'); await a.select('It is back.'); await take(a, 'selected'); await line(a, 'The mayor is guilty of fraud.'); await take(b, 'own-headline', 'Mayor guilty & "shocked" <now>');
+  await act(a, 1, 'Update', 'update'); await a.editor.focus(); await a.keys('Control+End'); await a.type(' It is back.'); await margins('a new sentence in that paragraph'); await take(a, 'rest-of-a-line'); await line(a, 'The mayor is guilty of fraud.'); await take(b, 'own-headline', 'Mayor guilty & "shocked" <now>');
   await line(b, 'He will appeal.'); await line(b, 'Sentence is on Friday.'); await take(b, 'two-lines'); await margins('four takes'); await b.shot('take-page');
   await a.before('guilty'); await a.type('not '); await margins('take 3 changed'); await act(a, 3, 'Correct', 'correct'); await margins('corrected');
   await a.before('He will'); await a.type('Nobody says '); await margins('typed before take 4'); await act(a, 4, 'Update', 'update-after-prefix');
