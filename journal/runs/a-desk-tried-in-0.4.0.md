@@ -1,7 +1,7 @@
 # The page, takes, import, erasing and keys, tried as a user
 
 An independent tester, who wrote none of the product, followed the manual at c6f06538 on real nodes and in Chromium. **Three kinds of table edit left a wrong figure with no card, a killed take was offered again as new, and import misread three kinds of story.**
-Erasing left a name that was in a take's title, until the manual's last step showed it. The old key opened nothing.
+Erasing left a name that was in a take's title, until the manual's last step showed it. The old key opened nothing. [The fixes were tried later](#the-fixes-at-266f55ff).
 
 Each job ran once, on six shared cores of a full machine, so nothing here is a timing. The scripts are in [a-desk-tried-in-0.4.0](a-desk-tried-in-0.4.0).
 `erasing.mjs` judges itself. `page.mjs` and `takes.mjs` only print what happened, and the tester read that, with some of the screenshots.
@@ -69,6 +69,34 @@ The jobs `D1`, `D2`, `D3`, `S6` and `S10` ran only on this build, and held. A he
 
 A second run of `erasing.mjs` was stopped at its first purge, for lack of time on full cores. So three later changes to the script have not run to their checks:
 it asks the routes in parallel, keeps a long poll with the old key open through the drop, and makes the restore that was first done by hand. In the first run that poll may have ended before the drop, so it showed nothing.
+
+## The fixes, at 266f55ff
+
+A second tester ran the jobs of each find again, and ten neighbouring ones, whose names begin with `near`. `words.mjs` has import and search. Each ran once, on cores as full as before.
+
+| Find | Now |
+| --- | --- |
+| Keep gave a row its old columns | Keep is not offered, and the card stays open. |
+| A paste, Tab or Down after a row or a column went | Refused with a notice. So are Up, Shift+Tab, a pasted row, and a move past a new row. Tab still works beside a changed figure, and 2.5 s after a column went. |
+| A double click in History, or on a figure with a sign | It takes the whole figure, and leaves the hyphen of 3-1, 10-12 and COVID-19. |
+| A tab as text, and typing over a replaced selection | The first is refused, and both have a notice. |
+| A suggested row that is accepted with the old columns | Unchanged. It has a card. |
+| Killed, moved and extended takes | None is offered again as new, each keeps its margin, and a later sentence is new. The dialogs list takes in order, with their first words. |
+| A summary in place of the main body | The main one is taken. A lone body is taken whatever its role, which the manual now says. |
+| German and French quotation marks, and 1.200 | Found rightly, in nine searches |
+| XML with no declaration | Refused |
+| A take's own title after a purge | One pass of the manual now leaves nothing. |
+| Twelve stories on the first page | **Still 11** at 1366 by 657, by its writer's word |
+
+`erasing.mjs` ran whole on the new store of archivings, with the long poll and the restore, and **every check held**. All 24,379 typed characters were saved, and the decoder found the name in no file.
+
+The tries found three more faults.
+
+| Find | Now |
+| --- | --- |
+| The new guard of tables refused a caret's move that the page made itself. After her suggested row was accepted, its writer got a needless refusal, and saw that row twice. | Fixed, and tried at 5cdff7fa |
+| With Suggest on, a pasted column went past a row that had just been deleted, and suggested 9,900 for the wrong party with no notice. | Refused at 5cdff7fa |
+| `/text` stored XML that begins with a comment. | Refused at 5cdff7fa |
 
 ## Not tried
 

@@ -1426,3 +1426,22 @@ An independent tester read each one's changes since f886e63a, and did not run th
 | `TurnTakerTest` | Its helpers moved, and it gained a test. | As strict, with the same oracle and times |
 | `LaptopFailsOverTest` | It expects eight dials after 12 s. | As strict, about a limit that was raised on purpose. The count is exact. |
 | `HostileInputTest` | Its long header has 33,000 bytes. | As strict. That is nearer to the new limit than 20,000 was to the old. |
+
+## Tests, oracles and benchmarks that changed after c6f06538
+
+The same tester read each hunk that took a line from one, up to 5cdff7fa, and did not run them.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `StandInTest` | The expected failure became a test, of 45 seeds in all and not 200. Its 15 seeds must now all be under 200 ms, and not 11. | Stricter for those 15. **Wrongly looser** for the rest: its comment says that each cause shows in a few seeds of a hundred. |
+| `NicenessTest` | It holds the compiler back and resumes it again. | That mends the last reading's find. It is skipped where a process may not raise a priority. |
+| `ManyArchivingsTest`, `LiveHeapTest` | They have 30,000 and 150,000 archivings, and the expected failure is gone. | Stricter. The heap's bound is the same. |
+| `ArchivingOracleTest`, `ClusterInMemory`, `AccessPolicyTest` | Their stand-ins follow the new store. | As strict. No assertion changed. |
+| `bulk-merge.test.ts` | It lost its checks of the preview. | Rightly, since the preview is gone. `sweep.test.ts` holds its successor to judging every edit by itself. |
+| `DroppedStoriesTest` | Another array is outgrown, since spans now lie in chunks. | As strict. Its range is as narrow as before. |
+| `SealedPagesTest`, `JournalTest` | They gained a size and a kind of change. | Stricter |
+| The model, and the simulator's `DiskLosses` | They check that a whole shard could lose another disk. A noted digest ends with news of a restart. | Stricter. The changed rule was not compared with the code. |
+| `bench catch-up` | "Caught up" goes by the node's own time for each story, with a limit of 1.5 s. | **Another measure.** The old one is now "and has answered 50 reads", with the same 5 s. Compare earlier figures with that. Every text is still checked. |
+| `bench open`, `bench reconnect` | The laptops' heap is about twice as large from the start. | The checks and limits are the same. A comparison with an earlier build includes that gain, unless it uses `--nodes-from`. |
+| `bench election` | It also reports partial lists, and their times. | Stricter |
+| `plain-fugue.bug`, two transcripts, `IndexerTest`, `StalledIndexerTest`, and five renamed tests | They follow the code. | As strict |
