@@ -24,6 +24,8 @@ record LoopClock(EventLoop loop) implements Clock {
           null,
           /* asyncMode= */ true);
 
+  // The priority affects only speed.
+  @SuppressWarnings("ThreadPriorityCheck")
   private static ForkJoinWorkerThread newBackgroundThread(ForkJoinPool pool) {
     ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
     thread.setPriority(Thread.MIN_PRIORITY);
