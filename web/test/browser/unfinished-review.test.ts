@@ -6,6 +6,8 @@ import { openSignOff, replace } from "./support/two-writers";
 const STORY = `Polls have closed.\n${FILLER}Police said 12 people died.`;
 /** Each is typed before the last, in one sentence. Their review takes minutes, which is a known issue. */
 const LETTERS = 100_000;
+/** On full processors, saving so many has taken over 20 s. */
+const ARRIVAL_MILLIS = 120_000;
 
 test("while the review goes on, an excerpt waits only for its own words, and the whole story cannot go", async () => {
   const ana = await arrive("ana");
@@ -16,8 +18,8 @@ test("while the review goes on, an excerpt waits only for its own words, and the
   await ana.says("Saved");
   dev.insert(dev.text().indexOf(" people"), "0");
   for (let letter = 0; letter < LETTERS; letter++) dev.insert(0, letter % 9 ? "x" : " ");
-  await sendBacklog();
-  await expect.poll(() => ana.download()).toBe(dev.text());
+  await sendBacklog(ARRIVAL_MILLIS);
+  await expect.poll(() => ana.download(), { timeout: ARRIVAL_MILLIS }).toBe(dev.text());
   const dialog = ana.page.getByRole("dialog");
   const confirmation = dialog.getByRole("checkbox", { name: "Send as it reads" });
   await ana.select("people died.");
@@ -35,4 +37,4 @@ test("while the review goes on, an excerpt waits only for its own words, and the
   await confirmation.check();
   await ana.button("Send to the wire").click();
   await dialog.waitFor({ state: "hidden" });
-}, 180_000);
+}, 400_000);

@@ -11,14 +11,14 @@ export async function devOffline(text: string) {
   await expect.poll(() => dev.live && dev.length).toBe(text.length);
   tab.line.cut();
   /** Puts a letter before every fourth one of each `FILLER`, and has all his edits saved. */
-  const sendBacklog = async () => {
+  const sendBacklog = async (timeout = 20_000) => {
     for (const { index } of [
       ...dev.text().matchAll(/(The count goes on in the north\.\n)+/g),
     ].reverse())
       for (let at = index + FILLER.length - 2; at > index; at -= 4) dev.insert(at, "x");
     tab.line.mend();
     tab.laptop.retryNow();
-    await expect.poll(() => dev.unsaved).toBe(0);
+    await expect.poll(() => dev.unsaved, { timeout }).toBe(0);
   };
   return { dev, sendBacklog };
 }
