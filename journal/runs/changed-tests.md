@@ -1429,11 +1429,11 @@ An independent tester read each one's changes since f886e63a, and did not run th
 
 ## Tests, oracles and benchmarks that changed after c6f06538
 
-The same tester read each hunk that took a line from one, up to 5cdff7fa, and did not run them.
+The same tester read each hunk that took a line from one, up to 4c0f228b, and did not run them.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `StandInTest` | The expected failure became a test, of 45 seeds in all and not 200. Its 15 seeds must now all be under 200 ms, and not 11. | Stricter for those 15. **Wrongly looser** for the rest: its comment says that each cause shows in a few seeds of a hundred. |
+| `StandInTest` | The expected failure became a test, of 45 seeds in all and not 200. Its 15 seeds must now all be under 200 ms, and not 11. | Stricter for those 15. It was **wrongly looser** for the rest, since each cause shows in a few seeds of a hundred. All 200 are now back. |
 | `NicenessTest` | It holds the compiler back and resumes it again. | That mends the last reading's find. It is skipped where a process may not raise a priority. |
 | `ManyArchivingsTest`, `LiveHeapTest` | They have 30,000 and 150,000 archivings, and the expected failure is gone. | Stricter. The heap's bound is the same. |
 | `ArchivingOracleTest`, `ClusterInMemory`, `AccessPolicyTest` | Their stand-ins follow the new store. | As strict. No assertion changed. |
