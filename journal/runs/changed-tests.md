@@ -1429,7 +1429,7 @@ An independent tester read each one's changes since f886e63a, and did not run th
 
 ## Tests, oracles and benchmarks that changed after c6f06538
 
-The same tester read each hunk that took a line from one, up to 4c0f228b, and did not run them.
+The same tester read each hunk that took a line from one, up to c9c94c71, and did not run them.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
@@ -1445,3 +1445,5 @@ The same tester read each hunk that took a line from one, up to 4c0f228b, and di
 | `bench open`, `bench reconnect` | The laptops' heap is about twice as large from the start. | The checks and limits are the same. A comparison with an earlier build includes that gain, unless it uses `--nodes-from`. |
 | `bench election` | It also reports partial lists, and their times. | Stricter |
 | `plain-fugue.bug`, two transcripts, `IndexerTest`, `StalledIndexerTest`, and five renamed tests | They follow the code. | As strict |
+| `unfinished-review.test.ts`, which is new | Its large backlog has longer than 20 s to be saved and to arrive, and the test has 400 s, not 180. | **Looser in time, and rightly so.** Those waits only set its scene, and what it demands of the sign-off is the same. |
+| `anti-entropy-only-at-start.bug` | It quotes the changed lines. | The same bug |

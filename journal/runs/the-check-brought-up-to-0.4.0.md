@@ -28,6 +28,7 @@ All were on six cores that two other people also used, on a full machine.
 | 6102 | 25f613f2 | `erasure`, asking eight at a time | Held |
 | 6103 | 25f613f2 | `warm-up`, `kill`, `rack-loss` and the restore, with `NODES=3 LAPTOPS=12 RATE=0.3 PAUSES=3` | **7 was broken**: copies matched after 6.6 and 10.0 s, with the cores 100% busy. All else held, N85 to N88 in 191 cases. |
 | 6104 | 102c1cc9 | `erasure`, on the new store of archivings | Held |
+| 6105 | 102c1cc9 | `courtroom`, `browser-review` and `sign-ins`, as small as 6103, with `PAUSES=10` | Held |
 
 `--doctor` caught all 23 new spoilings, and 165 older ones. These three records had no case for the other 55.
 
