@@ -190,6 +190,8 @@ test(
       async "keys on suggested words"() {
         const words = ana.editor.locator("ins.suggested");
         if ((await words.count()) === 0) return;
+        // A press on words that have only just come is taken to be aimed at what stood there before.
+        await ana.read();
         await words
           .nth(random.below(await words.count()))
           .click({ clickCount: 1 + random.below(2) });
