@@ -36,6 +36,8 @@ knownBug(
 
     follower.splice(to - 1, 0, "8");
 
-    expect(new Reviewer("late").receive(follower).summary(), "its end").toEqual(follower.summary());
+    const late = new Reviewer("late").receive(follower);
+    expect([late.cards().length, follower.cards().length], "the cards").toEqual([1, 1]);
+    expect(late.summary(), "its end").toEqual(follower.summary());
   },
 );
