@@ -89,6 +89,12 @@ public final class CatchUp {
   }
 
   private long remainingWeight() {
-    return isDone() ? 0 : 1 + pages.weightFrom(nextPage);
+    if (lacksPage()) {
+      return 1 + pages.weightFrom(nextPage);
+    }
+    // What is not sealed yet has no weight on record, and a step weighs about 1.
+    return saved.version().stream()
+        .mapToLong(count -> Math.max(0, count.getValue() - has.count(count.getKey())))
+        .sum();
   }
 }
