@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,7 @@ import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.protocol.ReplicationRequest;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.protocol.RequestCodec;
+import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 import org.quillhouse.trials.simulator.world.SimHost;
 import org.quillhouse.trials.simulator.world.SimNetwork;
@@ -93,6 +95,28 @@ class KeysAheadTest {
 
     assertThat(millisToSaveAKey()).isBetween(2 * ROUND_TRIP_MILLIS, 2 * ROUND_TRIP_MILLIS + 10);
     assertThat(ahead).isEmpty();
+  }
+
+  @Test
+  void keysThatGoAheadCountAmongTheDaysWritesThoughTheirLaptopHangsUpBeforeTheNews() {
+    cluster.limits = Map.of(Limit.WRITTEN_BYTES_PER_DAY, 2_000L);
+    Server limited = cluster.restart(own);
+    cluster.pass(5_000);
+    UncheckedCluster.Laptop mallory = cluster.laptop("mallory", limited, true);
+    OpenStory hers = mallory.open("verdict");
+    hers.insert(0, "x");
+    cluster.pass(3_000);
+
+    for (int round = 0; round < 100; round++) {
+      hers.insert(0, "x".repeat(60));
+      cluster.pass(ONE_WAY_MILLIS);
+      mallory.machine.offline();
+      cluster.pass(1_000);
+      mallory.machine.online();
+      cluster.pass(1_000);
+    }
+
+    assertThat(story.replica().length()).isBetween(1_000, 2_500);
   }
 
   @Test

@@ -108,6 +108,10 @@ public final class CheckedBatch {
     return sentAheadMillis;
   }
 
+  public boolean wasSentAhead() {
+    return sentAheadMillis != Long.MIN_VALUE;
+  }
+
   public void markSentAhead(long nowMillis) {
     sentAheadMillis = nowMillis;
   }

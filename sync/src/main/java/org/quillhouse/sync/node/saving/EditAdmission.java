@@ -116,6 +116,10 @@ final class EditAdmission {
         && !limits.lacksMemoryFor(laptop, keys.edits())
         && isPlain(laptop, keys, 0)) {
       forwarder.forwardAhead(keys);
+      // The other homes can save them though the laptop hangs up before this one takes them.
+      if (keys.wasSentAhead()) {
+        laptop.chargeWritten(keys.parts().weight());
+      }
     }
   }
 
@@ -156,7 +160,7 @@ final class EditAdmission {
     boolean wentAhead = upstreams.wentAhead(batch, now);
     AuthorProgress progress =
         replica.addUnsaved(batch, wentAhead ? batch.sentAheadMillis() : now, sender.isLaptop());
-    onNewSteps(sender, batch.parts().weight());
+    onNewSteps(sender, batch.wasSentAhead() ? 0 : batch.parts().weight());
     if (sender instanceof LaptopSender laptop) {
       introduceIfEditor(laptop, batch.author());
       laptop.verified().onCompared(batch.edits().getLast());
