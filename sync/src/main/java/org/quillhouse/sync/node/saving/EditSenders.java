@@ -13,8 +13,8 @@ public interface EditSenders {
 
   boolean hasNode(String name);
 
-  /// Whether a standby waits here for keys that its own node, often a home, was late with.
-  boolean hasLateKeys();
+  /// Whether this user's standby waits here for keys, and its own node, often a home, is suspected.
+  boolean hasLateKeys(String user);
 
   /// Runs `saving`, which saves only what `source` has saved. If no other node follows this one,
   /// those edits are not streamed back.

@@ -146,7 +146,8 @@ final class PledgeRound {
   }
 
   private void awaitThirdVote(AuthorProgress progress, int count, long nowMillis, boolean isTimed) {
-    boolean mayCome = upstreams.healthyHomes() == Placement.HOMES && !senders.hasLateKeys();
+    boolean mayCome =
+        upstreams.healthyHomes() == Placement.HOMES && !senders.hasLateKeys(progress.author.user());
     waits.add(
         new ThirdVoteWaits.Wait(this, progress, progress.ballot(), count, nowMillis, isTimed),
         mayCome);

@@ -159,8 +159,8 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   }
 
   @Override
-  public boolean hasLateKeys() {
-    return standbys.owesAcks();
+  public boolean hasLateKeys(String user) {
+    return standbys.standsInForKeysOf(user);
   }
 
   Standbys standbys() {

@@ -256,8 +256,14 @@ final class Standbys {
     takeOffer(Objects.requireNonNull(standbys.get(subscriber)));
   }
 
-  boolean owesAcks() {
-    return !awaitingAcks.isEmpty();
+  boolean standsInForKeysOf(String user) {
+    if (awaitingAcks.isEmpty()) {
+      return false;
+    }
+    Standby standby = latestByUser.get(user);
+    return standby != null
+        && awaitingAcks.contains(standby)
+        && standby.isSuspected(clock.nowMillis());
   }
 
   void acknowledge() {
