@@ -89,8 +89,9 @@ public final class CatchUp {
   }
 
   private long remainingWeight() {
-    if (lacksPage()) {
-      return 1 + pages.weightFrom(nextPage);
+    // A node sets memory aside by this figure, so it is told only of weights that are known.
+    if (lacksPage() || receipts == null) {
+      return isDone() ? 0 : 1 + pages.weightFrom(nextPage);
     }
     // What is not sealed yet has no weight on record, and a step weighs about 1.
     return saved.version().stream()

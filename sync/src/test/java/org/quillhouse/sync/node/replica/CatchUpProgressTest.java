@@ -16,12 +16,14 @@ final class CatchUpProgressTest {
 
   @Test
   void eachChunkOfAPasteThatIsNotYetSealedSaysThatLessRemains() {
-    var home = new StoryReplica(new ReceiptSigner(ReceiptKey.seeded(1, 1)).checksum());
+    var signer = new ReceiptSigner(ReceiptKey.seeded(1, 1));
+    var home = new StoryReplica(signer.checksum());
     var writer = new Replica();
     home.addSaved(writer.insert(ANA, 0, "Markets", 0));
     Version before = home.saved().version();
     home.addSaved(writer.insert(ANA, 7, "Prices fell again. ".repeat(50_000), 0));
-    var catchUp = new CatchUp(home.saved(), new SnapshotPages(home), before, null);
+    var receipts = new ReceiptIssuer("markets", home, signer);
+    var catchUp = new CatchUp(home.saved(), new SnapshotPages(home), before, receipts);
 
     var remaining = new ArrayList<Long>();
     while (!catchUp.isDone()) {
