@@ -171,6 +171,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Takes](decisions/takes.md)
 - [A fixed beat](decisions/the-beat.md)
 - [The first page](decisions/the-first-page.md)
+- [A manual in four folders](decisions/the-manual.md)
 - [The tail of a key's wait on a full node](decisions/the-tail.md)
 - [After a loss, the wire waits for an admin](decisions/the-wire-waits-for-an-admin.md)
 - [Threads](decisions/threads.md)
@@ -688,6 +689,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A script that timed out on a loaded machine gave no reason](bugs/five-seconds/a-script-gave-no-reason-on-a-loaded-machine.md)
 - [A standby that fell silent first slows a failover](bugs/five-seconds/a-silent-standby-slows-a-failover.md)
 - [A silent standby was kept for up to seven seconds](bugs/five-seconds/a-silent-standby-was-kept-for-seven-seconds.md)
+- [A standby asked for every author's pledges](bugs/five-seconds/a-standby-asked-for-every-pledge.md)
 - [An idle robot used up its own rate limit](bugs/five-seconds/an-idle-robot-used-up-its-rate-limit.md)
 - [One overwhelmed story slowed the others' saves (open)](bugs/five-seconds/an-overwhelmed-story-slowed-the-others.md)
 - [On slow nodes, backlogs kept a crowd's keys waiting for seconds](bugs/five-seconds/backlogs-shut-out-keys-on-slow-nodes.md)
@@ -778,6 +780,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A guest refused an editor's stories on an idle desk](bugs/quotas/guest-refused-stories-on-an-idle-desk.md)
 - [A reader filled the homes' memory through guests](bugs/quotas/guests-fill-the-homes.md)
 - [A flood through the balancer closed honest new connections](bugs/quotas/honest-new-connection-closed.md)
+- [Keys that went ahead were not counted among the day's writes](bugs/quotas/keys-that-went-ahead-were-not-counted.md)
 - [Large edits starved each other](bugs/quotas/large-edits-starved-each-other.md)
 - [Reads with `?copy=local` kept uncounted copies of a story](bugs/quotas/local-copies-were-not-counted.md)
 - [Some memory was uncounted, or never refused](bugs/quotas/memory-that-was-uncounted-or-never-refused.md)
@@ -910,6 +913,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Tests could lose their ports](bugs/tests/tests-could-lose-their-ports.md)
 - [The simulator's oracle missed a clone's step](bugs/tests/the-oracle-missed-a-clones-step.md)
 - [The wire's judges were loosened](bugs/tests/the-wires-judges-were-loosened.md)
+- [Two tests of the editor failed on a quicker machine](bugs/tests/two-browser-tests-on-a-quicker-machine.md)
 - [`UpTest` deleted a folder that was in use](bugs/tests/up-test-deleted-a-folder-in-use.md)
 - [The witnesses came with looser tests](bugs/tests/witnesses-loosened-tests.md)
 

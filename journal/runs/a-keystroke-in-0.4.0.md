@@ -63,3 +63,21 @@ Search takes part of that, and crowds another. Nobody has yet profiled the rest,
 | A blackout | 3.2, 3.5, 2.7 | 90, 54, 96 |
 
 **The target of 1.5 s is missed**, though almost nothing is loaded. These times include the benchmark's own reads of the stories over HTTP, whose share was not measured. An empty disk was not timed.
+
+## Five desks, after the quicker lists
+
+c6f06538 and 36e7307f alternated three times on the quiet machine, under the newer build's load, with nine nodes of two cores, big stories of 200,000 characters, 70 s and a new seed each time.
+**All six runs are void**, with the generator 5.2 to 13.9 ms late. The host withheld 164, 43, 37, 33, 5 and 1 s of CPU in the order of the runs, which favours the newer build in each pair.
+
+| | c6f06538 | 36e7307f |
+| --- | --- | --- |
+| Hot stories, saved p50, ms | 39, 28, 21 | 14, 14, 10 |
+| Hot stories, saved p99, ms | 159, 128, 97 | 169, 167, 67 |
+| Hot stories, seen p99, ms | 249, 203, 177 | 336, 258, 135 |
+| Other stories, saved p99, ms | 156, 123, 93 | 99, 150, 63 |
+| CPU for each key, µs | 710, 700, 678 | 572, 592, 500 |
+| Allocated for each key, kB | 39, 44, 45 | 20, 20, 20 |
+| A story list, p50, ms | 2,028, 2,020, 1,423 | 272, 280, 207 |
+| Lists that were partial | 116, 90, 57 | 14, 14, 5 |
+
+The median and the garbage halved, and CPU fell by a fifth. **No gain in the p99 is shown**: it was worse in two pairs of three.

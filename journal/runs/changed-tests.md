@@ -1447,3 +1447,17 @@ The same tester read each hunk that took a line from one, up to c9c94c71, and di
 | `plain-fugue.bug`, two transcripts, `IndexerTest`, `StalledIndexerTest`, and five renamed tests | They follow the code. | As strict |
 | `unfinished-review.test.ts`, which is new | Its large backlog has longer than 20 s to be saved and to arrive, and the test has 400 s, not 180. | **Looser in time, and rightly so.** Those waits only set its scene, and what it demands of the sign-off is the same. |
 | `anti-entropy-only-at-start.bug` | It quotes the changed lines. | The same bug |
+
+## A last reading, at 36e7307f
+
+Another independent reader ran nothing, and judged these.
+
+| Change | Verdict |
+| --- | --- |
+| `sweep.test.ts` compares reviews that are made in parts only in short stories | **Looser than it needs to be**, and not yet mended. Four of its five shapes could still demand that every step with a clash is in some card. |
+| `long-sentence-cards.test.ts` took any difference for its known bug | Too loose. It now demands that both screens have the card. |
+| `review-cost.test.ts` | Stricter |
+| `bulk-merge.test.ts` | It drops only the checks of the preview, which is deleted. |
+| `judge-wire.js` leaves two fields to `judge-takes.js` | Looser, and rightly so |
+
+The same reader found no way to break promises 22, 26 or 31 through keys that go ahead or the filed archivings, and found [one uncounted write](../bugs/quotas/keys-that-went-ahead-were-not-counted.md).

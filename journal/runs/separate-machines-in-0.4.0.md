@@ -29,7 +29,7 @@ All 42,582 keys a second were saved, nobody was refused, and every copy was equa
 
 The nodes used 39 cores, or 919 µs and 58 kB for each key. No core thread was over 60% busy. So the wait was not for the nodes' own work, as we had guessed it was in 0.3.0. The profiles and metrics showed four things.
 
-- **Crowds were not gathered.** A node saved 9,100 edits a second for 1,350 of its own, so each hot story was followed by about 24 of the 30 nodes. Laptops moved 37,783 times.
+- **A node saved 9,100 edits a second for 1,350 of its own.** We first read that as 24 followers for each hot story, and the 37,783 moves as a fault. Both were wrong guesses: 15 followers and the guests of ordinary stories give the same count, and typists changed story about 40,000 times.
 - **The shedder took withheld time for overload.** Two nodes whose hosts withheld a third of their time made their laptops wait 1.5 s between offers. That is the p99.
 - **Search took 22% of the nodes' CPU**, two thirds of it for one story list a second.
 - **A node sent 10,000 packets a second**, and asked for pledges 188 times a second, because third votes were late.
@@ -48,3 +48,44 @@ Nothing was lost, and every promise held but one: **FIVE_SECONDS was broken afte
 | A rack is killed | 3.4 | 2.4 | 0 |
 
 The byte copier mended the round with one empty disk, which had taken 6.8 s. It did not mend the blackouts: nearly every node still took 3 to 5 s from listening to catching up.
+
+## Ten desks again, at 102c1cc9
+
+This build has [the quicker lists](../decisions/lists-under-load.md), [less garbage](../decisions/a-keys-garbage-and-guests.md) and [keys that go ahead of the news](../decisions/keys-ahead-of-the-news.md).
+It ran on new machines, whose hosts withheld less time, so **the gain in latency cannot be told from the gain in machines**. Each column is one run of 120 s, and [their JSON](../../trials/results/separate-machines) is kept.
+
+| | Seed 5102 | Seed 5103, in which a rack loses power for 15 s |
+| --- | --: | --: |
+| Hot stories, saved p50, ms | 43 | 61 |
+| Hot stories, saved p99, ms | 721 | 994 |
+| Hot stories, seen p99, ms | 1,311 | 1,680 |
+| Other stories, saved p99, ms | 806 | 630 |
+| The worst save, ms | 3,320 | 2,460 |
+| The floor's p99, ms | 44 | 61 |
+| Refusals | 0 | 0 |
+| CPU for each key, µs | 777 | 690 |
+| Allocated for each key, kB | 31 | 31 |
+| The generator's lateness at p99, ms | 3.7 | 5.9, so void |
+
+The first is our first valid run of ten desks. **It misses 25 and 100 ms above the floor by far**, and the rack's loss misses its 250 ms. Search fell to 10% of the nodes' CPU.
+
+**One machine set the p99.** Its host withheld 30% of its time, and it made its 3,600 connections leave 1.5 s between offers, while the other 29 nodes asked for no gap when we looked. It had a twenty-third of the laptops, and none of them left.
+A hot key is seen only when the last watcher has it, so the same node probably set the median of 310 ms there too.
+
+We replaced that machine before the second run, but its successor lost 29% of its time too. In the 65 s before the fault, the seconds that we sampled had a saved p99 of 135 to 870 ms.
+So a cluster needs a rule for a node that alone is slow. One design is for each heartbeat to carry the node's gap, so that a node which has shed load for 3 s beside idle peers sends its laptops away gradually. It has not been built.
+
+## Faults at full size again, at 102c1cc9
+
+The loads and the rounds were as before, with seeds 5330 to 5341, but the rack lost power and was not only killed. Nothing was lost in 1,921,876 cases. **FIVE_SECONDS was again broken after both blackouts**, and every other promise held.
+
+| Fault, of about 10 s | Last copy matched in the first load, s | In the other eleven, s | Stories late |
+| --- | --: | --: | --: |
+| One node loses power, and its disk is empty | 2.0 | 2.1 | 0 |
+| All 30 lose power | **7.2** | 4.1 | 3 |
+| All 30 lose power, and one disk is empty | **6.8** | **6.4** | 55 |
+| A rack is cut off | 0.2 | 0.8 | 0 |
+| A rack loses power | 4.0 | 2.8 | 0 |
+
+[Catching up before opening](../decisions/in-sync-before-opening.md) should have had a usual node in sync after 2 s. These took 2.0 to 5.4 s, as before, and the empty one 7.2. So the simulator's gain did not show, and the better times may be the machines'.
+In the first load the last copies were all 347 of the hot story. That story's own catching up, with 150 typists' backlogs, is the time to cut next.

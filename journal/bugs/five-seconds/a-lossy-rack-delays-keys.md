@@ -24,6 +24,6 @@ With that and the second and fifth fixes, 7 seeds in 100 still failed, and the w
 
 **Result.** Of the seeds 1 to 200 the median is 68 ms and the worst 74, after the first five fixes, in simulated time, after the first 2 s of loss. The fixes were not measured one by one.
 
-With all six, at 1cc56d9a, seed 85 takes 185 ms and no other of the 200 over 110. So a rarer cause remains, which we have not traced, and a change of timing may yet draw a seed that fails.
+With all six, at 1cc56d9a, seed 85 takes 185 ms and no other of the 200 over 110. The sixth was then [narrowed](a-standby-asked-for-every-pledge.md), after which no seed took over 100. We did not trace seed 85, so a rarer cause may remain.
 
 **Test.** `StandInTest.soItIsWhicheverPacketsItLoses`. It runs seeds 2 to 200, in parallel. We first cut it to 30 seeds, to save time, and a second reader rightly refused that.
