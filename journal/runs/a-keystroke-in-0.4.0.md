@@ -81,3 +81,19 @@ c6f06538 and 36e7307f alternated three times on the quiet machine, under the new
 | Lists that were partial | 116, 90, 57 | 14, 14, 5 |
 
 The median and the garbage halved, and CPU fell by a fifth. **No gain in the p99 is shown**: it was worse in two pairs of three.
+
+## Against 0.3.0 again, at da3752bc
+
+The two alternated three times on the quiet machine, under the newer build's load, with a new seed each time. All runs are valid, but they last only 20 and 40 s.
+
+| | 0.3.0 | da3752bc |
+| --- | --- | --- |
+| `capacity --only 5000`: seen p99, ms | 530, 139, 114 | 127, 209, 98 |
+| CPU for each key, µs | 172, 169, 173 | 163, 166, 166 |
+| Allocated for each key, kB | 12.5, 12.2, 12.8 | 7.1, 6.9, 7.1 |
+| `failover --fault kill`, the worst save above calm, ms: a node is killed | 327, 59, 134 | 88, 78, 181 |
+| It returns | 113, 266, 142 | 10, 159, 42 |
+| A rack is killed | 184, 376, 480 | 342, 496, 589 |
+| It returns | 124, 188, 115 | 92, 87, 214 |
+
+Garbage fell by 44%, and CPU by only 4%. A node's kill is within 0.3.0's range. **A rack's kill was worse in every pair**, by 110 to 160 ms.
