@@ -1,7 +1,7 @@
 /** `examples/typescript`, built in a folder of its own from the packed npm package alone. */
 import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { cpSync, mkdtempSync, readdirSync, readFileSync, rmSync, symlinkSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
@@ -44,6 +44,21 @@ test("the package has the release's version, and exports one function", async ()
     `\n  <version>${JSON.parse(manifest).version}<`,
   );
   expect(await run("node", ["--input-type=module", "-e", list])).toBe("startLaptop\n");
+});
+
+test("an install from the repository's URL has the same files as the package, licences included", async () => {
+  // For such a URL, npm clones the repository and packs its root.
+  const clone = join(project, "clone");
+  for (const file of ["package.json", "README.md", "LICENSE"])
+    cpSync(join(WEB, "..", file), join(clone, file));
+  symlinkSync(WEB, join(clone, "web"));
+
+  const packed = await run("npm", ["pack", "--json", "--foreground-scripts=false", clone]);
+
+  const files: { path: string }[] = JSON.parse(packed)[0].files;
+  expect(files.map(({ path }) => path).sort()).toEqual(
+    readdirSync(join(project, "node_modules/quillhouse-client")).sort(),
+  );
 });
 
 test("the Node.js example ends once its line is saved, or says why it cannot be", async () => {
