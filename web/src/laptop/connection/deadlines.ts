@@ -64,9 +64,12 @@ export class Deadlines {
       this.#excusedUntilMillis = now + Math.min(lateMillis, this.#timeoutMillis(node));
   }
 
-  /** When what `node` has owed since `sinceMillis` will be late. */
+  /**
+   * When what `node` has owed since `sinceMillis` will be late. Nothing excuses a connection that has
+   * ended, since no answer can come on it.
+   */
   lateAtMillis(node: NodeConnection, sinceMillis: number): number {
-    return this.#after(sinceMillis, node.isClosed ? 0 : this.roundTrip.lateMillis);
+    return node.isClosed ? sinceMillis : this.#after(sinceMillis, this.roundTrip.lateMillis);
   }
 
   /** When what `node` has owed since `sinceMillis` will be overdue. */

@@ -115,6 +115,9 @@ export class FailoverScene implements Clock {
       case "reset":
         for (const call of this.#calls) call.end();
         break;
+      case "part":
+        for (const call of this.#calls) if (call.isReading) call.laptop.onPartOfMessage?.();
+        break;
       case "suspect":
         for (const call of this.#calls) if (call.watch > 0) call.suspect();
         break;

@@ -1,5 +1,6 @@
 package org.quillhouse.trials.simulator;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
@@ -40,6 +42,36 @@ class StandInTest {
     assertThat(worst.savedMillis()).isLessThan(calm.savedMillis() + 50);
     assertThat(worst.seenMillis()).isLessThan(calm.seenMillis() + 50);
     assertThat(desk.laptops).noneMatch(laptop -> isIn(1, laptop.links.getLast()));
+  }
+
+  /// After a large message a laptop expects more of a download, which would excuse a late answer.
+  @Test
+  void aRackThatIsKilledSoonAfterItSentAPasteCostsNoKeyOverTwentyFiveMilliseconds() {
+    var typists = new ArrayList<OpenStory>();
+    var pasters = new ArrayList<OpenStory>();
+    for (int number = 0; number < 12; number++) {
+      String story = "story" + number;
+      typists.add(cluster.laptop("ana" + number, rack(1).getFirst(), false).open(story));
+      // With a reader of its own, no standby hears of the paste late and sends it again.
+      for (Server server : cluster.servers) {
+        if (!rack(1).contains(server)) {
+          cluster.laptop("reader" + number + server.member.name(), server, true).open(story);
+        }
+      }
+      pasters.add(cluster.laptop("ben" + number, rack(0).getFirst(), true).open(story));
+    }
+    cluster.pass(8_000);
+    String paste =
+        cluster.random.ints(6_000, 'a', 'z').mapToObj(Character::toString).collect(joining());
+    pasters.forEach(story -> story.insert(0, paste));
+    cluster.pass(400);
+
+    rack(1).forEach(server -> inflict(Fault.KILL, server));
+    cluster.pass(10);
+    typists.forEach(story -> story.insert(0, "x"));
+    cluster.pass(25);
+
+    assertThat(typists).allMatch(story -> story.unsaved() == 0, "has its key saved");
   }
 
   @Test

@@ -72,9 +72,10 @@ final class Deadlines {
     }
   }
 
-  /// When what `node` has owed since `sinceMillis` will be late.
+  /// When what `node` has owed since `sinceMillis` will be late. Nothing excuses a connection that
+  /// has ended, since no answer can come on it.
   long lateAtMillis(NodeConnection node, long sinceMillis) {
-    return after(sinceMillis, node.isClosed() ? 0 : roundTrip.lateMillis());
+    return node.isClosed() ? sinceMillis : after(sinceMillis, roundTrip.lateMillis());
   }
 
   /// When what `node` has owed since `sinceMillis` will be overdue.

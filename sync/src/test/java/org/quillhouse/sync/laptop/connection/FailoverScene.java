@@ -100,6 +100,8 @@ final class FailoverScene implements Clock, Failover.Owner, RandomGenerator {
         calls.stream().filter(call -> call.is("dead")).forEach(Call::end);
       }
       case "reset" -> calls.forEach(Call::end);
+      case "part" ->
+          calls.stream().filter(it -> it.isReading).forEach(it -> it.laptop.onPartOfMessage());
       case "suspect" -> calls.stream().filter(it -> it.watch > 0).forEach(Call::suspect);
       case "busy" -> tellStory(new Reply.Busy(Integer.parseInt(argument)));
       case "nearer" -> tellStory(new Reply.Nearer(story == null ? 0 : story.number, argument));
