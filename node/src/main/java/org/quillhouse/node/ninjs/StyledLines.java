@@ -98,7 +98,11 @@ final class StyledLines {
   }
 
   private void write(String words, Map<Style, String> with) {
-    words.codePoints().forEach(it -> write(it, with));
+    // Each character has a gap before it, mostly empty. A stream for each was a fifth of a node's
+    // garbage in an import.
+    for (int at = 0; at < words.length(); at = words.offsetByCodePoints(at, 1)) {
+      write(words.codePointAt(at), with);
+    }
   }
 
   private void write(int character, Map<Style, String> with) {

@@ -59,8 +59,13 @@ final class InProcessConnection implements Connection {
 
   private void toCore(Runnable delivery) {
     if (!closed) {
-      core.execute(() -> core.fairQueue().join(new Turn(user, delivery)));
+      inTurnOf(user, core, delivery);
     }
+  }
+
+  /// Runs `task` on the core, after all that the user's connections have sent, and their closing.
+  static void inTurnOf(String user, CoreLoop core, Runnable task) {
+    core.execute(() -> core.fairQueue().join(new Turn(user, task)));
   }
 
   private void toLaptop(Consumer<Receiver> delivery) {

@@ -10,8 +10,10 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.node.env.LossStamp;
+import org.quillhouse.sync.node.env.PutPrecondition;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.node.feature.WriteQuota;
@@ -82,8 +84,10 @@ final class NodeWriteTarget implements WriteTarget {
   @Override
   public History offer(List<Edit> transaction) throws InterruptedException {
     Edit first = transaction.getFirst();
-    // Nobody can have cancelled a write that has not opened, so the last read will do.
-    History saved = first.number() == 0 && lastRead != null ? lastRead : readSaved();
+    boolean isOfImport = isOfImport(first);
+    // Nobody can have cancelled a write that has not opened, and an import has only just read.
+    History saved =
+        (first.number() == 0 || isOfImport) && lastRead != null ? lastRead : readSaved();
     while (saved.count(first.author()) <= first.number()) {
       var session = new OfferSession(node.core(), node.acceptLaptop(), caller);
       Runnable signal = session::wake;
@@ -97,7 +101,7 @@ final class NodeWriteTarget implements WriteTarget {
         while (true) {
           Optional<OfferSession.Refusal> refusal =
               session.awaitNews(Duration.ofMillis(POLL_MILLIS));
-          saved = readSaved();
+          saved = isOfImport ? readUnlessSavedHere(first) : readSaved();
           if (saved.count(first.author()) > first.number() || session.isForked()) {
             return saved;
           }
@@ -160,6 +164,26 @@ final class NodeWriteTarget implements WriteTarget {
       throw notSaved(whyWaiting);
     }
     Thread.sleep(RETRY);
+  }
+
+  private static boolean isOfImport(Edit step) {
+    return PutField.isImport(step)
+        || PutPrecondition.in(step).filter(PutPrecondition::isOfImport).isPresent();
+  }
+
+  /// An import asks of an offer's result only what was saved under its own step's id. That never
+  /// changes (R5), so once this node knows it, no other need be asked.
+  private History readUnlessSavedHere(Edit step) throws InterruptedException {
+    try {
+      Optional<History> here = node.core().ask(() -> node.reads().savedInMemory(story));
+      if (here.isPresent() && here.get().count(step.author()) > step.number()) {
+        loan.keep(here.get().sizeBytes());
+        return here.get();
+      }
+    } catch (CoreBusyException _) {
+      whyWaiting = "this node is too busy";
+    }
+    return readSaved();
   }
 
   private History readSaved() throws InterruptedException {

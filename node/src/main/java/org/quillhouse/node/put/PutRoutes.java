@@ -33,6 +33,7 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.access.UserAction;
@@ -41,6 +42,7 @@ import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.node.feature.WriteQuota;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
 
 /// The HTTP routes with which a script writes a whole story, its text or its headline, and a user
@@ -93,7 +95,7 @@ public final class PutRoutes implements Feature {
     this.tokens = tokens;
     var signals = new SavedSignals();
     ports = new NodeWriteTarget.Ports(core, reads, acceptLaptop, counts, quota, signals);
-    saved.listen(signals::onSaved);
+    saved.listen(this::onSaved);
     long heapBytes = Heap.bytes();
     loans = new MemoryLoans(heapBudget, heapBytes, () -> System.nanoTime() / 1_000_000);
     fieldRoutes = new FieldRoutes(ports, loans, embargoClock);
@@ -132,11 +134,26 @@ public final class PutRoutes implements Feature {
 
   private ApiResponse importStory(ApiRequest request)
       throws InterruptedException, CoreBusyException {
-    return request.body().length > BodyLimits.SMALL_BYTES
-        ? writing(Section.BODY, WholeStoryRoutes::put).answer(request)
-        : smallImports.serve(
-            request,
-            () -> answer(request, importerOf(request), Section.BODY, WholeStoryRoutes::put));
+    ApiResponse response =
+        request.body().length > BodyLimits.SMALL_BYTES
+            ? writing(Section.BODY, WholeStoryRoutes::put).answer(request)
+            : smallImports.serve(
+                request,
+                () -> answer(request, importerOf(request), Section.BODY, WholeStoryRoutes::put));
+    String story = request.name("story");
+    InProcessConnection.inTurnOf(
+        request.user(), ports.core(), () -> ports.reads().endLingering(story));
+    return response;
+  }
+
+  /// An imported story does not linger on any node: thousands that did made the collector's pauses
+  /// long. The importing node still has a read to make. See journal/decisions/imports-die-young.md.
+  private void onSaved(String story, List<Edit> edits) {
+    Edit first = edits.getFirst();
+    if (PutField.isImport(first) && !ports.signals().isAwaited(first.author())) {
+      ports.reads().endLingering(story);
+    }
+    ports.signals().onSaved(story, edits);
   }
 
   /// By weight, one user could import 80 ordinary stories a second on a node. An admin's are held

@@ -21,6 +21,10 @@ final class SavedSignals {
     }
   }
 
+  boolean isAwaited(Author author) {
+    return waiting.containsKey(author);
+  }
+
   /// It takes the place of any other that waits for this author.
   void add(Author author, Runnable signal) {
     waiting.put(author, signal);

@@ -17,7 +17,8 @@ interface WriteTarget extends TurnLedgers {
   LossStamp lastLoss();
 
   /// Offers one author's next `transaction` until some content is saved under its first id, or none
-  /// ever can be. Returns the story as it then is.
+  /// ever can be. Returns the story as it then is. For an import's steps, that may lack what other
+  /// authors have had saved.
   ///
   /// @throws HttpProblem 403 if a node refuses it for good. Another may have taken it.
   History offer(List<Edit> transaction) throws InterruptedException;

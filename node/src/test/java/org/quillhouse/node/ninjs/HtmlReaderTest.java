@@ -3,6 +3,8 @@ package org.quillhouse.node.ninjs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -138,6 +140,18 @@ class HtmlReaderTest {
           .as("seed %d: %s", seed, html)
           .doesNotContain("<");
     }
+  }
+
+  @Test
+  void aCharacterOfProseMakesAFewBytesOfGarbage() {
+    String html = "<p>" + "not guilty ".repeat(300);
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    read(html);
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    read(html);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(25L * html.length());
   }
 
   private FormattedText read(String html) {

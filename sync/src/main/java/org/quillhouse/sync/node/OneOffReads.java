@@ -72,8 +72,19 @@ final class OneOffReads implements StoryReads {
   }
 
   @Override
+  public Optional<History> savedInMemory(String story) {
+    return Optional.ofNullable(context.isReady() ? stories.find(story) : null)
+        .map(it -> it.saved().frozen());
+  }
+
+  @Override
   public void readAccess(String story, Consumer<ReadResult<StoryAccess>> asker) {
     saved(story, it -> it.access().applied(), asker);
+  }
+
+  @Override
+  public void endLingering(String story) {
+    Optional.ofNullable(stories.find(story)).ifPresent(HostedStory::endLingering);
   }
 
   @Override

@@ -6,6 +6,7 @@ import static org.quillhouse.trials.e2e.Eventually.eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.sync.node.memory.Residency;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 
@@ -68,6 +70,26 @@ class ImportTest {
 
       eventually(() -> assertThat(ed.listed("wire=killed")).containsExactly(successor));
       eventually(() -> assertThat(ed.listed("wire=released")).isEmpty());
+    }
+  }
+
+  @Test
+  void importedStoriesDoNotLingerInAnyNodesMemoryAndAreWholeWhenTheyLoadAgain() {
+    try (var own = LocalCluster.brief(3).start()) {
+      var script = new ApiUser(own, own.node("n1"), own.token("script", "reporter"));
+      for (int story = 0; story < 60; story++) {
+        script.send("PUT", "/stories/s" + story, item("Dead: " + story, ""));
+      }
+      long endedNanos = System.nanoTime();
+
+      // A node has up to 15 of the cluster's own stories in memory.
+      eventually(() ->
+          assertThat(own.nodes())
+              .allMatch(node -> own.metric(node, "quillhouse_stories_loaded") < 30));
+
+      assertThat(Duration.ofNanos(System.nanoTime() - endedNanos))
+          .isLessThan(Duration.ofMillis(Residency.LINGER_MILLIS * 3 / 4));
+      assertThat(own.nodes()).allMatch(node -> own.localText(node, "s9").body().equals("Dead: 9"));
     }
   }
 

@@ -32,6 +32,18 @@ class PassiveHomeTest {
   }
 
   @Test
+  void aReadOfWhatWasJustSavedWakesNobody() {
+    Author author = scene.offer(scene.a, "not guilty");
+    scene.world.time.runUntil(() -> scene.isSaved(author), EventQueue.SECOND);
+
+    assertThat(scene.read(scene.a)).isEqualTo("not guilty");
+
+    scene.pass(100);
+    assertThat(Stream.of(scene.b, scene.c).map(it -> meter(it, Meter.PASSIVE_HOME_WAKES_TOTAL)))
+        .containsOnly(0L);
+  }
+
+  @Test
   void keysInFlightAreNotRepairedAndWakeNobody() {
     var cluster = new UncheckedCluster(3, 512L << 20);
     cluster.delayBetweenServers(10);

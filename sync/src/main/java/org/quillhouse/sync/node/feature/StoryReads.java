@@ -21,6 +21,10 @@ public interface StoryReads {
   /// The same for a [History#frozen] history, from which another thread can work out edits.
   void readHistoryFor(String user, String story, Consumer<ReadResult<History>> asker);
 
+  /// What this node knows to be saved, [History#frozen], if the story is in memory. It asks no
+  /// other node, so it may lack edits that were acknowledged elsewhere.
+  Optional<History> savedInMemory(String story);
+
   /// Gives this node's own replica, unsaved edits included, without asking any other node.
   void readLocal(String story, Consumer<ReadResult<List<byte[]>>> asker);
 
@@ -38,6 +42,10 @@ public interface StoryReads {
 
   /// Empty unless the story is in memory. It asks no other node.
   Optional<UnsavedSteps> unsavedSteps(String story);
+
+  /// Nobody is expected to want the story soon, so it need not linger in memory. It stays for
+  /// anybody who has it open, or uses it after this call.
+  void endLingering(String story);
 
   /// Any thread may ask. A node hears of a rebuild before it can read what was rebuilt, so ask
   /// after reading a story's access records.

@@ -189,6 +189,11 @@ public final class StorySaver {
     replica.unsettled().forEach(pledgeRound::markAwaited);
   }
 
+  /// Tells the passive homes what is saved now, and not at the next sweep.
+  public void tellSaved() {
+    savedNotices.send();
+  }
+
   public Report report(int subscriptionId, long probe) {
     return voter.report(subscriptionId, probe);
   }

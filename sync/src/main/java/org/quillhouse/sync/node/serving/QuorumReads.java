@@ -47,6 +47,9 @@ public final class QuorumReads {
   /// @param onDropped runs in that case, and should ask for the story again
   /// @return what ends the wait, which must be run whatever the outcome
   public Runnable whenCurrent(Need need, Runnable onPass, Runnable onDropped) {
+    // A script reads what it has just written, and a probe that found it unsaved would wake each
+    // passive home.
+    saver.tellSaved();
     ReadQuorum.Ticket ticket = awaitReadQuorum(onPass);
     reads.put(ticket, new WaitingRead(need, onDropped));
     return () -> {
