@@ -1,5 +1,4 @@
 import { expect, test } from "vitest";
-import { knownBug } from "../known-bug";
 import { Reviewer } from "./support/reviewer";
 
 test.each([1, 100])(
@@ -23,21 +22,17 @@ test.each([1, 100])(
   },
 );
 
-knownBug(
-  "a card in a long sentence ends in the same place on a screen that opens later",
-  /its end/,
-  () => {
-    const first = new Reviewer("w").rewrite(`[|${"votes ".repeat(600)}]`);
-    const [ana, ben] = ["ana", "ben"].map((user) =>
-      new Reviewer(user).receive(first).rewrite("votes [|7]"),
-    );
-    const follower = new Reviewer("follower").receive(ana as Reviewer, ben as Reviewer);
-    const [{ to } = { to: 0 }] = follower.cards();
+test("a card in a long sentence ends in the same place on a screen that opens later", () => {
+  const first = new Reviewer("w").rewrite(`[|${"votes ".repeat(600)}]`);
+  const [ana, ben] = ["ana", "ben"].map((user) =>
+    new Reviewer(user).receive(first).rewrite("votes [|7]"),
+  );
+  const follower = new Reviewer("follower").receive(ana as Reviewer, ben as Reviewer);
+  const [{ to } = { to: 0 }] = follower.cards();
 
-    follower.splice(to - 1, 0, "8");
+  follower.splice(to - 1, 0, "8");
 
-    const late = new Reviewer("late").receive(follower);
-    expect([late.cards().length, follower.cards().length], "the cards").toEqual([1, 1]);
-    expect(late.summary(), "its end").toEqual(follower.summary());
-  },
-);
+  const late = new Reviewer("late").receive(follower);
+  expect([late.cards().length, follower.cards().length], "the cards").toEqual([1, 1]);
+  expect(late.summary(), "its end").toEqual(follower.summary());
+});

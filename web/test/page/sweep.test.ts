@@ -6,6 +6,7 @@ import { beginBulkMerge } from "../text/support/bulk";
 import { pages } from "../text/support/random-writers";
 import { summaryByEveryEdit } from "./support/every-edit";
 import { Reviewer } from "./support/reviewer";
+import { type Draft, draftOf, takeTurn } from "./support/turns";
 import { Writing } from "./support/writing";
 
 const SEED = Number(process.env.SEED);
@@ -14,81 +15,18 @@ const TIMES = Number(process.env.TIMES ?? 1);
 
 const ALWAYS_SWEEPS: Pacing = { mostLooks: () => 0, leastEra: 1 };
 const NEVER_SWEEPS: Pacing = { mostLooks: () => Infinity, manyNeighbours: 1 };
-/** What makes or unmakes the end of a sentence, and a character of two units. */
-const ODDITIES = [
-  ...'..  \n!?")a5Z。」、😀',
-  " Mr",
-  " no",
-  ". ",
-  "? ",
-  "U.S",
-  "…",
-  " words go here",
-];
 
-interface Shape {
+interface Shape extends Draft {
   readonly writers: number;
   readonly turns: number;
-  readonly sentences: number;
   /** One turn in so many begins with a colleague's edits. */
   readonly hearsEvery: number;
-  /** What follows each sentence of the draft, in place of its full stop. */
-  readonly ends: readonly string[];
   /** Whether each writer has first typed thousands of steps elsewhere. */
   readonly areBusy?: boolean;
-  /** Whether readings stop at their reach. Where they do depends on later edits, so only a review of the end is exact. */
-  readonly areCut?: boolean;
 }
 
 function reviewer(user: string, pacing: Pacing): Reviewer {
   return new Reviewer(user, 400, undefined, pacing);
-}
-
-/** One turn at the keyboard: an edit, some keys, a claim, a check or a Keep. */
-function takeTurn(writing: Writing, writer: Reviewer, writers: readonly Reviewer[]): void {
-  const { replica } = writer;
-  const whole = (at: number) =>
-    replica.positionOf(replica.caretAt(Math.min(at, replica.length))) ?? 0;
-  const splice = (from: number, to: number, text: string) =>
-    writer.splice(whole(from), whole(to) - whole(from), text);
-  let at = whole(writing.below(replica.length + 1));
-  writer.seconds += writing.pick([0.1, 2, 15]);
-  const kind = writing.below(40);
-  if (kind === 0) writer.claim([writing.pick(writers.filter((it) => it !== writer))], 3);
-  if (kind === 1) {
-    const cards = writer.cards().filter(() => writing.below(2) === 0);
-    writer.check(writing.below(2) === 0, cards);
-  } else if (kind === 2) {
-    const [user] = writer.wordings()[0]?.users ?? [];
-    if (user) writer.keep(user, writing.below(2) === 0);
-  } else if (kind < 5) {
-    replica.transact(writer.author, writer.seconds, () => {
-      for (let parts = 0; parts < 3; parts++, at += writing.below(30))
-        splice(at, at + writing.below(4), writing.pick(ODDITIES));
-    });
-  } else if (kind < 12) {
-    for (const [from, to, text] of writing.edit(writer.text)) splice(from, to, text);
-  } else {
-    const manner = writing.pick(["type", "type", "type", "delete", "backspace"]);
-    for (let keys = writing.pick([1, 1, 1, 3, 9]); keys > 0; keys--) {
-      const key = writing.pick([writing.pick(ODDITIES), "k", "k", "k"]);
-      if (manner === "type") splice(at, at, key);
-      else if (manner === "delete") splice(at, at + 1, "");
-      else splice(Math.max(0, at - 1), at, "");
-      at = manner === "backspace" ? Math.max(0, at - 1) : at + (manner === "type" ? key.length : 0);
-    }
-  }
-}
-
-function draftOf(
-  writing: Writing,
-  { sentences, ends }: Pick<Shape, "sentences" | "ends">,
-): Reviewer {
-  const first = new Reviewer("first");
-  const sentence = () =>
-    `${writing.sentence().slice(0, -1)} ${writing.word()}${writing.pick(ends)}`;
-  first.splice(0, 0, Array.from({ length: sentences }, sentence).join(""));
-  return first;
 }
 
 test.each<Shape & { stories: number; are: string }>([
@@ -103,7 +41,6 @@ test.each<Shape & { stories: number; are: string }>([
   },
   {
     are: "crowded",
-    areCut: true,
     stories: 6,
     writers: 8,
     turns: 160,
@@ -113,7 +50,6 @@ test.each<Shape & { stories: number; are: string }>([
   },
   {
     are: "typed live",
-    areCut: true,
     stories: 10,
     writers: 3,
     turns: 200,
@@ -123,7 +59,6 @@ test.each<Shape & { stories: number; are: string }>([
   },
   {
     are: "one long sentence",
-    areCut: true,
     stories: 6,
     writers: 4,
     turns: 60,
@@ -140,7 +75,6 @@ test.each<Shape & { stories: number; are: string }>([
     hearsEvery: 40,
     ends: [". ", "\n"],
     areBusy: true,
-    areCut: true,
   },
 ])(
   "a sweep has the cards of judging every edit by itself, in stories that are $are",
@@ -160,7 +94,7 @@ test.each<Shape & { stories: number; are: string }>([
         replica.delete(author, 0, replica.lengthOf("note"), 0, "note");
         for (const each of writers) each.receive(first);
       }
-      const pacings = shape.areCut ? [] : [ALWAYS_SWEEPS, { mostLooks: () => 3 }, NEVER_SWEEPS];
+      const pacings = [ALWAYS_SWEEPS, { mostLooks: () => 3 }, NEVER_SWEEPS];
       const followers = pacings.map((pacing) => reviewer("follower", pacing));
       for (let turn = 0; turn < shape.turns; turn++) {
         const writer = writing.pick(writers);

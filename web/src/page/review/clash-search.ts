@@ -9,9 +9,10 @@ import {
 import type { CardIndex } from "./card-index";
 import type { Card } from "./card-set";
 import { ClashGroup } from "./clash-group";
-import { judge, type Neighbours, neighboursOf, REACHES } from "./clashes";
+import { judge, type Neighbours, neighboursOf } from "./clashes";
 import { type EditRun, runsIn } from "./edit-run";
 import type { FairTurns, Work } from "./fair-turns";
+import { REACHES } from "./reach";
 import type { ReviewAnnotations } from "./review-annotations";
 import { ShiftedLines } from "./shifted-lines";
 import { had, StepSet, stepOf } from "./steps";
@@ -287,7 +288,7 @@ export class ClashSearch {
   #affectedBy(run: EditRun, neighbours: Neighbours, round: Round): IdRange[] {
     const { isFirst, asked } = round;
     const { own, unaware, isCut } = neighbours;
-    const isShifted = this.#shifted.over(run.last, run.character).length > 0;
+    const isShifted = this.#shifted.over(run.last, neighbours.first, neighbours.last).length > 0;
     const affected = unaware.length > 0 || run.ownReason || isShifted ? own.concat(unaware) : [];
     const already = asked.get(run.author) ?? new Set();
     const isNew = (card: Card) => !already.has(card) && already.add(card);
@@ -298,7 +299,7 @@ export class ClashSearch {
     for (const card of isFirst ? [] : this.#index.overlapping(neighbours)) {
       for (const clash of isNew(card) ? card.clashes : [])
         if (!(clash instanceof ClashGroup) && isUnseen(clash.edit.author, clash.edit.step))
-          affected.push(clash.own[0] as IdRange);
+          for (const range of clash.own) affected.push(range);
     }
     for (const group of isFirst ? [] : this.#index.groupsOn(neighbours))
       if (
@@ -313,7 +314,8 @@ export class ClashSearch {
 
   /**
    * All that the run's author had not seen, by whoever may have written in the rest of its sentence. That is
-   * anybody who is `near`, or has only a few such steps. For the others it reads as far as a place can reach.
+   * anybody who is `near`, or has only a few such steps. For the others it reads as far as a place can reach. If the
+   * sentence goes on even then, any may have: what is crowded for the run's author need not be for one who had seen it.
    */
   #unseenFurtherOff(
     run: EditRun,
@@ -323,10 +325,13 @@ export class ClashSearch {
   ): IdRange[] {
     const replica = this.#replica;
     const firstNear = new Map(near.toReversed().map(({ author, from }) => [author, from]));
-    let farAuthors: Set<Author> | undefined;
+    let far: { isCut: boolean; authors: Set<Author> } | undefined;
     const isFar = (author: Author) => {
-      farAuthors ??= new Set(neighboursOf(run, REACHES[1]).unaware.map((it) => it.author));
-      return farAuthors.has(author);
+      if (!far) {
+        const { isCut, unaware } = neighboursOf(run, REACHES[1]);
+        far = { isCut, authors: new Set(unaware.map((it) => it.author)) };
+      }
+      return far.isCut || far.authors.has(author);
     };
     const ranges: IdRange[] = [];
     for (const [author, to] of version) {

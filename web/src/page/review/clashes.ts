@@ -6,21 +6,15 @@
  * with every step that was made unaware of it and lies in that place.
  *
  * Which sentences it changed is asked of two views: its author's screen, and that screen with all the
- * unaware steps added. Each alone misses some sentences that nobody wrote.
+ * unaware steps added. Each alone misses some sentences that nobody wrote. `reach.ts` bounds both.
  */
 import type { AttributedText, Id, IdRange, Step } from "../../laptop";
-import { type EditRun, isUnaware } from "./edit-run";
+import type { EditRun } from "./edit-run";
+import { isOnScreen, isUnaware, meets, REACHES, view, type Window } from "./reach";
 import type { Range } from "./sentences";
 import type { ShiftedLines } from "./shifted-lines";
 import { idOf, joined, rangesOn } from "./steps";
 import { changedSentences, type Fragment, hull, overlap, stands, type Weave } from "./weave";
-
-/**
- * How many characters are read on each side of an edit whose sentence goes on so far. The longer
- * reach is the rule's limit. The shorter is tried first, and is enough if it already finds a clash:
- * a tally that 150 people type on one line would otherwise cost milliseconds a key.
- */
-export const REACHES = [512, 8_192] as const;
 
 const NONE: readonly IdRange[] = [];
 
@@ -56,6 +50,7 @@ interface Part extends Range {
   readonly time: number;
   /** All that lies between those two characters. */
   readonly gap: Range;
+  readonly window: Window;
   readonly own: readonly IdRange[];
 }
 
@@ -67,11 +62,13 @@ export function judge(run: EditRun, shifted?: ShiftedLines): Verdict[] {
     const reading = run.read(reach);
     const weave = run.weave(reading);
     const meet = meetingsIn(weave);
-    verdicts = partsOf(run, weave).map((part, index) => ({
-      own: part.own,
-      clash: verdicts[index]?.clash ?? clashOf(run, weave, part, meet, shifted),
-    }));
-    if (!reading.isCut || verdicts.every(({ clash }) => clash)) break;
+    const parts = partsOf(run, weave, reach);
+    verdicts = parts.map((part, index) =>
+      verdicts[index]?.clash
+        ? verdicts[index]
+        : { own: part.own, clash: clashOf(run, weave, part, meet, shifted) },
+    );
+    if (parts.every(({ window }, index) => verdicts[index]?.clash || !window.isCut)) break;
   }
   return verdicts;
 }
@@ -99,7 +96,7 @@ export function neighboursOf(run: EditRun, nearReach: number = REACHES[0]): Neig
   const read = (reach: number) => {
     const reading = run.read(reach);
     const unsteady = reading.stretches.filter((each) => run.roleOf(each) !== "steady");
-    const { fragments } = run.weave({ ...reading, stretches: unsteady });
+    const { fragments } = run.weave({ stretches: unsteady });
     return { ...reading, fragments, unaware: stepsIn(fragments, isUnaware) };
   };
   let reading = read(nearReach);
@@ -110,47 +107,64 @@ export function neighboursOf(run: EditRun, nearReach: number = REACHES[0]): Neig
   // Between two firm sentence ends, all the parts of a transaction have the same neighbours.
   if (run.isTransaction)
     own = isCut
-      ? (partsOf(run, run.weave(reading))[0] as Part).own
+      ? (partsOf(run, run.weave(reading), REACHES[0])[0] as Part).own
       : stepsIn(fragments, Number.isInteger);
   const first = idOf((stretches[0] as AttributedText).typed);
   return { own, unaware, isCut, first, last: idOf((stretches.at(-1) as AttributedText).typedLast) };
 }
 
-function partsOf(run: EditRun, weave: Weave): Part[] {
+function partsOf(run: EditRun, weave: Weave, reach: number): Part[] {
   const { fragments } = weave;
+  const partAt = (index: number, time: number) =>
+    partIn(fragments, index, time, run.reach.windowOf(fragments, index, time, reach));
   if (run.isTransaction) {
     const { from } = weave.offsetsOf(run.character) as Range;
-    const index = fragments.findIndex(({ to }) => to > from);
-    return [partAt(fragments, index, 0)];
+    return [
+      partAt(
+        fragments.findIndex(({ to }) => to > from),
+        0,
+      ),
+    ];
   }
   return fragments.flatMap(({ labels }, index) =>
-    labels.filter(Number.isInteger).map((time) => partAt(fragments, index, time)),
+    labels.filter(Number.isInteger).map((time) => partAt(index, time)),
   );
 }
 
-function partAt(fragments: readonly Fragment[], index: number, time: number): Part {
+function partIn(fragments: readonly Fragment[], index: number, time: number, window: Window): Part {
   const isEdited = ({ labels }: Fragment) => labels.includes(time);
-  const onScreen = view("own", time, true);
-  const isInGap = (each?: Fragment) => each && (isEdited(each) || !stands(each, onScreen));
+  const isInGap = (each?: Fragment) =>
+    each && overlap(each, window) && (isEdited(each) || !isOnScreen(each, time));
   let [start, end] = [index, index + 1];
   while (isInGap(fragments[start - 1])) start--;
   while (isInGap(fragments[end])) end++;
   const gap = fragments.slice(start, end);
   const edited = gap.filter(isEdited);
-  return { ...hull(edited), time, gap: hull(gap), own: stepsIn(edited, (each) => each === time) };
+  const own = stepsIn(edited, (each) => each === time);
+  const { from, to } = hull(gap);
+  const inWindow = { from: Math.max(from, window.from), to: Math.min(to, window.to) };
+  return { ...hull(edited), time, gap: inWindow, window, own };
 }
 
 /** Finds the steps in a place that are unaware of an edit. Most keys of a run share the answer. */
 function meetingsIn(weave: Weave) {
-  const times = [...new Set(weave.fragments.flatMap(({ labels }) => labels.filter(isUnaware)))];
+  // The answer changes only for the first key after one of these times.
+  const times = [
+    ...new Set(
+      weave.fragments.flatMap(({ labels }) =>
+        labels.filter(isUnaware).map((time) => Math.max(time, (labels[0] as number) - 0.5)),
+      ),
+    ),
+  ];
   const known = new Map<string, Range & { others: IdRange[] }>();
   return (place: Range, now: number) => {
-    const isOther = (time: number) => isUnaware(time) && time < now;
-    const key = `${place.from} ${place.to} ${times.filter(isOther).length}`;
+    const key = `${place.from} ${place.to} ${times.filter((time) => time < now).length}`;
     let meeting = known.get(key);
     if (!meeting) {
-      const met = weave.within(place).filter(({ labels }) => labels.some(isOther));
-      meeting = { ...hull(met), others: stepsIn(met, isOther) };
+      const met = weave
+        .within(place)
+        .filter((it) => it.labels.some((time) => meets(it, time, now)));
+      meeting = { ...hull(met), others: stepsIn(met, (time) => isUnaware(time) && time < now) };
       known.set(key, meeting);
     }
     return meeting;
@@ -168,7 +182,7 @@ function clashOf(
   const met = meet(hull(changed.concat(part.gap)), part.time);
   const step = (part.own[0] as IdRange).from;
   const edit = run.isTransaction ? run.last : { ...run.last, step };
-  const puts = shifted?.over(edit, run.character) ?? NONE;
+  const puts = shifted?.over(edit, run.characterOf(step)) ?? NONE;
   const others = puts.length > 0 ? met.others.concat(puts) : met.others;
   if (others.length === 0 && !(run.ownReason && changed.length > 0)) return undefined;
   const { from, to } = hull(changed.concat(part, met));
@@ -191,14 +205,13 @@ function clashOf(
 /** The sentences that a view has with the part and not without it, or the other way round. */
 function changedBy(part: Part, weave: Weave, kind: "own" | "merged"): Range[] {
   const [done, undone] = [view(kind, part.time, true), view(kind, part.time, false)];
-  const after = weave.sentences((each) => stands(each, done));
-  const before = weave.sentences((each) => stands(each, overlap(each, part) ? undone : done));
+  // The author's screen is read with what stood before the window. Otherwise "word." could be cut to the initial "d." by
+  // an unaware edit in another paragraph, which `ClashSearch` would not have this one judged again for.
+  const sentences = (shows: (each: Fragment) => boolean) =>
+    weave.sentences(shows, part.window, kind === "own" ? 0 : part.window.from);
+  const after = sentences((each) => stands(each, done));
+  const before = sentences((each) => stands(each, overlap(each, part) ? undone : done));
   return changedSentences(before, after, part);
-}
-
-/** Which times a view has, just before or just after the edit at `now`. */
-function view(kind: "own" | "merged", now: number, isDone: boolean): (time: number) => boolean {
-  return (time) => (time < now ? kind === "merged" || !isUnaware(time) : isDone && time === now);
 }
 
 function stepsIn(fragments: readonly Fragment[], test: (time: number) => boolean): IdRange[] {

@@ -6,12 +6,15 @@ import {
   type IdRange,
   type ReadonlyReplica,
   type Step,
+  type Way,
 } from "../../laptop";
+import { isOnScreen, Reach } from "./reach";
 import type { ReviewAnnotations, UnseenClaim } from "./review-annotations";
-import { had, rangesOn, type StepSet, stepOf } from "./steps";
+import { CONTEXT, SPACE } from "./sentences";
+import { had, idOf, rangesOn, type StepSet, stepOf } from "./steps";
 import type { SuggestionBase } from "./suggestion-claims";
 import { type Reading, type Role, readBeyond, stretchOf, type Versions } from "./surroundings";
-import { Weave } from "./weave";
+import { type Fragment, textOf, Weave } from "./weave";
 
 /**
  * Edits that are judged together, since their author knew the same of everybody else during all of
@@ -37,10 +40,16 @@ export class EditRun implements IdRange, Versions {
   readonly nextStep: number;
   /** Why it needs a card even if nothing has landed in its place. */
   readonly ownReason: "undo" | "remade" | "baseless" | "crowded" | undefined;
+  readonly reach = new Reach(({ author, step }) => {
+    const { logs, spans } = this.#replica.history;
+    return spans.start(logs.of(author).spanOf(step)) === step;
+  });
   readonly #replica: ReadonlyReplica;
   readonly #stretch: AttributedText;
   /** By a step's burst, its time unless the run's author had seen it. */
   readonly #times = new Map<number, number>();
+  /** Those of the stretch that was last asked about. */
+  #fragments: readonly Fragment[] = [];
 
   /**
    * The run that goes on from a step which typed or deleted.
@@ -113,25 +122,70 @@ export class EditRun implements IdRange, Versions {
 
   roleOf(stretch: AttributedText): Role {
     if (stretch.length > 0 && this.isPast(lastTypingOf(stretch))) return "steady";
-    const firsts = stretch.stepsOn(0).map(this.timeOf);
-    const lasts = stretch.size > 1 ? stretch.stepsOn(stretch.size - 1).map(this.timeOf) : firsts;
-    if (firsts.some(Number.isInteger) || lasts.some(Number.isInteger)) return "edited";
-    if (firsts.some((time, index) => Number.isFinite(time) || time !== lasts[index]))
-      return "varying";
-    return firsts.every((time, index) => time < 0 === (index === 0)) ? "steady" : "absent";
+    const fragments = this.#fragmentsOf(stretch);
+    if (fragments.some(({ labels }) => labels.some(Number.isInteger))) return "edited";
+    const { labels } = fragments[0] as Fragment;
+    if (labels[0] === Infinity) return "absent";
+    if (fragments.length > 1 || labels.some(Number.isFinite)) return "varying";
+    return labels.every((time, index) => time < 0 === (index === 0)) ? "steady" : "absent";
   }
 
-  /** The stretches around `character`, to the ends of its sentences or `reach` characters each way. */
+  /** The stretches around `character`, to the ends of its sentences or until they hold the window of each of its edits. */
   read(reach: number): Reading {
-    const before = readBeyond(this.#replica, this.character, "previous", this, reach);
-    const after = readBeyond(this.#replica, this.character, "next", this, reach);
+    const before = this.#readBeyond("previous", reach);
+    const after = this.#readBeyond("next", reach);
     const stretches = before.stretches.concat(this.#stretch, after.stretches);
-    return { stretches, isCut: before.isCut || after.isCut };
+    const context = before.isCut ? this.#screenBefore(stretches[0] as AttributedText) : [];
+    return { stretches: context.concat(stretches), isCut: before.isCut || after.isCut };
+  }
+
+  characterOf(step: number): Id {
+    return this.#replica.history.characterOf(this.author, step) as Id;
   }
 
   /** The same, with each step labelled by its time. */
-  weave({ stretches }: Reading): Weave {
+  weave({ stretches }: Pick<Reading, "stretches">): Weave {
     return new Weave(stretches, this.timeOf, !this.claim);
+  }
+
+  /** Beyond the run's own stretch, no character costs a later key less than it costs the first. */
+  #readBeyond(way: Way, reach: number): Reading {
+    let [room, isInGap] = [reach, true];
+    return readBeyond(this.#replica, this.character, way, this, (stretch, role) => {
+      if (role === "steady") {
+        room -= stretch.size;
+        isInGap = false;
+      } else if (role === "varying") {
+        for (const fragment of this.#fragmentsOf(stretch)) {
+          room -= this.reach.costsOf(fragment, 0).all;
+          isInGap &&= !isOnScreen(fragment, 0);
+        }
+      } else if (isInGap) room = reach;
+      return room > 0;
+    });
+  }
+
+  /** Enough of what the author had on screen before a stretch to tell where sentences end after it, however much else lies between. */
+  #screenBefore({ typed }: AttributedText): AttributedText[] {
+    const shownIn = (stretch: AttributedText) =>
+      this.#fragmentsOf(stretch).filter((each) => isOnScreen(each, 0));
+    const screen: Versions = {
+      isPast: (step) => this.isPast(step),
+      isFuture: (step) => !had(this.#replica, this.last, step),
+      lastBurst: this.last.burst,
+      roleOf: (stretch) => (shownIn(stretch).length > 0 ? "varying" : "absent"),
+    };
+    let text = "";
+    return readBeyond(this.#replica, idOf(typed), "previous", screen, (stretch) => {
+      text += textOf(shownIn(stretch));
+      return text.length < CONTEXT && !SPACE.test(text);
+    }).stretches;
+  }
+
+  #fragmentsOf(stretch: AttributedText): readonly Fragment[] {
+    if (this.#fragments[0]?.stretch !== stretch)
+      this.#fragments = this.weave({ stretches: [stretch] }).fragments;
+    return this.#fragments;
   }
 
   #wasInBase({ saw, ownAcceptances }: SuggestionBase, author: Author, number: number): boolean {
@@ -182,9 +236,4 @@ export function* runsIn(
 
 function lastTypingOf({ typed: { author, step, burst }, size }: AttributedText): Step {
   return { author, step: step + size - 1, burst };
-}
-
-/** Whether a step at this time was made unaware of some edit of the run. */
-export function isUnaware(time: number): boolean {
-  return Number.isFinite(time) && !Number.isInteger(time);
 }

@@ -25,7 +25,7 @@ const WIDE_STOP = new RegExp(`[${WIDE_STOPS}]`);
 const MAY_END = new RegExp(`[${BREAKS}${STOPS}]`);
 const CLOSER = new RegExp(`[${CLOSERS}]`);
 const NOT_SPACE = /[^\s\u0085]/g;
-const SPACE = /[\s\u0085]/;
+export const SPACE = /[\s\u0085]/;
 
 const ABBREVIATIONS = new Set(
   `mr mrs ms messrs mme mlle dr prof rev hon st sr sra jr gov sen sens rep reps pres sec amb atty
@@ -43,6 +43,9 @@ const BEFORE_FIGURES = new Set(["no", "nos", "art", "fig", "mar", "apr", "jun", 
 /** The rule looks no further back than this from a stop. */
 export const LOOK_BEHIND = 16;
 
+/** Nothing before a space, or further back than this, bears on `sentencesOf` from some unit on. */
+export const CONTEXT = 2 * LOOK_BEHIND;
+
 /** What a UTF-16 unit is to the rule. A break is a space too. */
 export const Unit = { OTHER: 1, CLOSER: 2, STOP: 3, BREAK: 4, SPACE: 5 } as const;
 const kinds = new Uint8Array(1 << 16);
@@ -58,9 +61,14 @@ export function kindOf(unit: number): number {
   return kinds[unit] as number;
 }
 
-/** The sentences of `text`, without the spaces around them. O(its length). */
-export function sentencesOf(text: string): Range[] {
-  return split(text, endsSentence);
+/** The sentences of `text` from `from` on, without the spaces around them. What comes before is only context. O(its length). */
+export function sentencesOf(text: string, from = 0): Range[] {
+  return split(text, endsSentence, from);
+}
+
+/** Whether a unit may be among the stops and closers that end a sentence. */
+export function isInEnding(kind: number): boolean {
+  return kind === Unit.STOP || kind === Unit.CLOSER;
 }
 
 /** As `sentencesOf`, but it breaks when it cannot tell: at any stop before a space, unless a lone "Dr." would be left. */
@@ -77,9 +85,10 @@ export function possibleSentencesOf(text: string): Range[] {
 function split(
   text: string,
   ends: (text: string, at: number, stops: string, closers: string, start: number) => boolean,
+  first = 0,
 ): Range[] {
   const sentences: Range[] = [];
-  let start = 0;
+  let start = first;
   const endAt = (end: number) => {
     let [from, to] = [start, end];
     while (from < to && SPACE.test(text.charAt(from))) from++;
@@ -87,9 +96,17 @@ function split(
     if (from < to) sentences.push({ from, to });
     start = end;
   };
-  for (const { index, 0: whole, 1: stops, 2: closers = "" } of text.matchAll(POSSIBLE_END)) {
-    if (stops === undefined || ends(text, index, stops, closers, start))
-      endAt(index + whole.length);
+  // The first unit may be in the middle of an ending.
+  let skipped = first;
+  while (
+    skipped > Math.max(0, first - LOOK_BEHIND) &&
+    isInEnding(kindOf(text.charCodeAt(skipped - 1)))
+  )
+    skipped--;
+  for (const match of text.slice(skipped).matchAll(POSSIBLE_END)) {
+    const { 0: whole, 1: stops, 2: closers = "" } = match;
+    const at = skipped + match.index;
+    if (stops === undefined || ends(text, at, stops, closers, start)) endAt(at + whole.length);
   }
   endAt(text.length);
   return sentences;

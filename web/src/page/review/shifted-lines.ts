@@ -75,8 +75,8 @@ export class ShiftedLines {
     this.#editsRead = 0;
   }
 
-  /** A step of each PUT that shifted the row of an edit's character, unaware of that edit. */
-  over(edit: Step, character: Id): IdRange[] {
+  /** A step of each PUT that shifted the row of an edit's character, or of any up to `end`, unaware of that edit. */
+  over(edit: Step, character: Id, end = character): IdRange[] {
     const replica = this.#replica;
     const puts: IdRange[] = [];
     // Each PUT has seen those before it.
@@ -85,7 +85,7 @@ export class ShiftedLines {
       const put = stepOf(replica, noted.author, noted.step);
       if (had(replica, edit, put)) break;
       if (had(replica, put, edit)) continue;
-      if (replica.precedes(first, character) && replica.precedes(character, last))
+      if (replica.precedes(first, end) && replica.precedes(character, last))
         puts.push(rangeOf(put));
     }
     return puts;

@@ -7,9 +7,6 @@ import { hasFirmEnd, LOOK_BEHIND } from "./sentences";
  */
 export type Role = "absent" | "steady" | "varying" | "edited";
 
-/** Each step on a varying stretch uses up this much of a reach, so a crowded spot costs no more than others. */
-export const STEP_COST = 8;
-
 /** Some versions of a text that are to be compared. */
 export interface Versions extends Horizon {
   roleOf(stretch: AttributedText): Role;
@@ -24,17 +21,17 @@ export interface Reading {
 
 /**
  * The stretches beyond the one that holds `character`, as far as a sentence end that all the versions
- * share, or for `reach` characters if that comes first.
+ * share, or until `hasRoomAfter` refuses if that comes first.
  */
 export function readBeyond(
   replica: ReadonlyReplica,
   character: Id,
   way: Way,
   versions: Versions,
-  reach: number,
+  hasRoomAfter: (stretch: AttributedText, role: Role) => boolean,
 ): Reading {
   const stretches: AttributedText[] = [];
-  let room = reach;
+  let isCut = false;
   let steady = "";
   replica.walk(character, way, versions, (stretch) => {
     const role = holds(stretch, character) ? "absent" : versions.roleOf(stretch);
@@ -43,12 +40,11 @@ export function readBeyond(
     if (role !== "steady") steady = "";
     else if (way === "next") steady = steady.slice(-2 * LOOK_BEHIND) + stretch.text;
     else steady = stretch.text + steady.slice(0, 2 * LOOK_BEHIND);
-    if (role === "steady") room -= stretch.size;
-    else if (role === "varying") room -= stretch.size + STEP_COST * (1 + stretch.deleted.length);
-    return room > 0 && !hasFirmEnd(steady);
+    isCut = !hasRoomAfter(stretch, role);
+    return !isCut && !hasFirmEnd(steady);
   });
   if (way === "previous") stretches.reverse();
-  return { stretches, isCut: room <= 0 };
+  return { stretches, isCut };
 }
 
 /** The stretches from the one that holds `first` to the one that holds `last`, up to `most`. */

@@ -8,9 +8,9 @@ import {
 } from "../../laptop";
 import type { Awareness } from "./awareness";
 import type { ClashGroup } from "./clash-group";
-import { REACHES } from "./clashes";
 import { EditRun } from "./edit-run";
 import { GroupBuilder, MEMBER, MET } from "./group-builder";
+import { REACHES } from "./reach";
 import {
   CARD_STATUSES,
   type Checker,
@@ -71,8 +71,8 @@ export class SweepJudge {
   readonly #builders = CARD_STATUSES.map((status) => new GroupBuilder(this.#table, status));
   /** For each touch, whether its transaction's part has been judged from another row. */
   readonly #isDone = new Uint8Array(StretchTable.TOUCHES);
-  /** For each key of a run, whether it has its clash. */
-  readonly #hasClash = new Uint8Array(64);
+  /** For each key of a run, whether it has its verdict. */
+  readonly #isSettled = new Uint8Array(64);
   /** The steps of the clash that is being made: a row, a touch, and a range counted from the touch's lowest step. */
   readonly #steps: number[] = [];
   #stepsEnd = 0;
@@ -179,49 +179,62 @@ export class SweepJudge {
       !annotations.claimOn(edit) &&
       !annotations.isRemade(edit) &&
       !annotations.isBaseless(edit) &&
-      (shifted.isEmpty || shifted.over(wholeRun().last, wholeRun().character).length === 0);
+      (shifted.isEmpty || transaction !== undefined || !this.#isShifted(wholeRun(), row));
     const isJudged =
       isPlain &&
-      (transaction ? this.#judgePart(run, row, touch, step) : this.#judgeKeys(run, row, touch));
+      (transaction
+        ? this.#judgePart(run, row, touch, step, wholeRun)
+        : this.#judgeKeys(run, row, touch));
     if (!isJudged) docket.left.add({ author, from: step, to: next });
     return next;
   }
 
+  #isShifted({ last }: EditRun, row: number): boolean {
+    const table = this.#table;
+    const [first, end] = [
+      table.characterOf(row, 0),
+      table.characterOf(row, (table.size[row] as number) - 1),
+    ];
+    return (this.#docket as Docket).shifted.over(last, first, end).length > 0;
+  }
+
   #judgeKeys(run: PlainRun, row: number, touch: number): boolean {
     const reading = this.#reading;
-    let unmet = run.to - run.from;
-    for (let key = 0; key < unmet; key++) this.#hasClash[key] = 0;
+    let unsettled = run.to - run.from;
+    for (let key = 0; key < unsettled; key++) this.#isSettled[key] = 0;
     for (const reach of REACHES) {
       if (!reading.read(run, row, reach)) return false;
+      if (!reading.hasUnaware && !reading.isCut) break;
       for (let step = run.from; step < run.to && reading.hasUnaware; step++) {
         const key = step - run.from;
-        if (this.#hasClash[key]) continue;
-        this.#findPart(this.#fragmentOf(row, touch, step), 2 * key);
-        if (!this.#fileClash(2 * key)) continue;
-        this.#hasClash[key] = 1;
-        unmet--;
+        if (this.#isSettled[key]) continue;
+        this.#findPart(this.#fragmentOf(row, touch, step), 2 * key, reach);
+        if (!this.#fileClash(2 * key) && reading.isCut) continue;
+        this.#isSettled[key] = 1;
+        unsettled--;
       }
-      if (!reading.isCut || unmet === 0) break;
+      if (unsettled === 0) break;
     }
     return true;
   }
 
-  /** A part is read from its first step's character, since a reach is counted from there. */
-  #judgePart(run: PlainRun, row: number, touch: number, step: number): boolean {
-    const [table, reading] = [this.#table, this.#reading];
+  #judgePart(
+    run: PlainRun,
+    row: number,
+    touch: number,
+    step: number,
+    whole: () => EditRun,
+  ): boolean {
+    const [reading, steps] = [this.#reading, this.#steps];
+    const mayBeShifted = !(this.#docket as Docket).shifted.isEmpty;
     for (const reach of REACHES) {
       if (!reading.read(run, row, reach)) return false;
-      this.#findPart(this.#fragmentOf(row, touch, step), 0);
+      this.#findPart(this.#fragmentOf(row, touch, step), 0, reach);
       this.#listOwn(0);
-      const steps = this.#steps;
-      let first = { row, touch, step };
-      for (let at = 0; at < this.#stepsEnd; at += 4) {
-        const each = steps[at + 1] as number;
-        const from = (table.lowest[each] as number) + (steps[at + 2] as number);
-        if (steps[at + 2] === 0) this.#isDone[each] = 1;
-        if (from < first.step) first = { row: steps[at] as number, touch: each, step: from };
-      }
-      if (first.step < step) return this.#judgePart(run, first.row, first.touch, first.step);
+      for (let at = 0; at < this.#stepsEnd; at += 4)
+        if (steps[at + 2] === 0) this.#isDone[steps[at + 1] as number] = 1;
+      for (let at = 0; mayBeShifted && at < this.#stepsEnd; at += 4)
+        if (this.#isShifted(whole(), steps[at] as number)) return false;
       if ((reading.hasUnaware && this.#fileClash(0)) || !reading.isCut) break;
     }
     return true;
@@ -232,9 +245,10 @@ export class SweepJudge {
     return ownEnd - ownStart === 1 ? ownStart : ownStart + this.#table.indexOf(row, touch, step);
   }
 
-  /** The twin of `partAt`. */
-  #findPart(fragment: number, now: number): void {
-    const { start, end, edited } = this.#reading;
+  /** The twin of `partIn`. */
+  #findPart(fragment: number, now: number, reach: number): void {
+    this.#reading.findWindow(fragment, now, reach);
+    const { windowStart: start, windowEnd: end, edited } = this.#reading;
     let before = fragment - 1;
     let after = fragment + 1;
     this.#partStart = fragment;
@@ -248,10 +262,7 @@ export class SweepJudge {
   }
 
   #isInGap(fragment: number, now: number): boolean {
-    const { edited, born, diedOnScreen } = this.#reading;
-    const typed = born[fragment] as number;
-    if (edited[fragment] === now || typed > now || typed & 1) return true;
-    return (diedOnScreen[fragment] as number) <= now;
+    return this.#reading.edited[fragment] === now || !this.#reading.isOnScreen(fragment, now);
   }
 
   /** The twin of `clashOf`. False if the part met nothing. */
@@ -259,8 +270,14 @@ export class SweepJudge {
     const [reading, sentences] = [this.#reading, this.#sentences];
     const { row, from, to, met } = reading;
     sentences.findChanged(now, this.#partStart, this.#partEnd);
-    const placeFrom = Math.min(sentences.from, from[this.#gapStart] as number);
-    const placeTo = Math.max(sentences.to, to[this.#gapEnd - 1] as number);
+    const placeFrom = Math.max(
+      reading.windowFrom,
+      Math.min(sentences.from, from[this.#gapStart] as number),
+    );
+    const placeTo = Math.min(
+      reading.windowTo,
+      Math.max(sentences.to, to[this.#gapEnd - 1] as number),
+    );
     let start = this.#gapStart;
     let end = this.#gapEnd;
     while (start > reading.start && (to[start - 1] as number) > placeFrom) start--;

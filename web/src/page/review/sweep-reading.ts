@@ -10,8 +10,8 @@ import {
   UNAWARE_TO,
 } from "./awareness";
 import type { EditRun } from "./edit-run";
-import { hasFirmEnd, kindOf, LOOK_BEHIND, Unit } from "./sentences";
-import { STEP_COST } from "./surroundings";
+import { charactersWithin, SPAN_COST } from "./reach";
+import { CONTEXT, hasFirmEnd, kindOf, LOOK_BEHIND, Unit } from "./sentences";
 
 /** `EditRun`'s times, doubled so that they are integers. A key's time is even, and an unaware step's is odd. */
 export const PAST = -2;
@@ -20,16 +20,26 @@ const UNAWARE_OF_ALL = -1;
 /** In place of a time, for a touch whose steps have several. */
 const MIXED = -4;
 
+/** In place of a cost, for a fragment that the keys of a run may pay differently for. */
+const VARIES = -1;
+
 /** A reading holds this many fragments on each side of its first. */
 const SIDE = 8_192;
 const MAX_SIZE = 64;
 const BLOCK = 1 << StretchTable.BLOCK_BITS;
 const NO_ENTRIES = new Int32Array(0);
 
+// The twins of `Role`.
+const ABSENT = 0;
+const STEADY = 1;
+const VARYING = 2;
+const EDITED = 3;
+
 // What a row has that may end a sentence.
 const NO_END = 1;
-const HAS_STOP = 2;
-const HAS_BREAK = 3;
+const HAS_CLOSER = 2;
+const HAS_STOP = 3;
+const HAS_BREAK = 4;
 
 /** The steps of an `EditRun` that claims nothing, and the run itself for the few times that tables do not give. */
 export interface PlainRun {
@@ -63,9 +73,9 @@ export class SweepReading {
   readonly diedOnScreen = new Int32Array(2 * SIDE);
   /** When the run itself typed or deleted it, or `FUTURE`. */
   readonly edited = new Int32Array(2 * SIDE);
-  /** The earliest time of an unaware step on it, or `FUTURE`. */
+  /** Keys after this time meet an unaware step on it. With none, it is `FUTURE`. */
   readonly met = new Int32Array(2 * SIDE);
-  /** The fragments that have a stop or a break, from `endersStart` up to `endersEnd`. */
+  /** The fragments that have a stop, a closer or a break, from `endersStart` up to `endersEnd`. */
   readonly enders = new Int32Array(2 * SIDE);
   endersStart = SIDE;
   endersEnd = SIDE;
@@ -74,12 +84,24 @@ export class SweepReading {
   ownEnd = SIDE;
   /** Differs from one reading to the next. */
   serial = 0;
+  /** Whether the reach was spent on either side. `findWindow` sets it for one edit. */
   isCut = false;
+  /** After `findWindow`, the window's first fragment and the one after its last, and its offsets. */
+  windowStart = SIDE;
+  windowEnd = SIDE;
+  windowFrom = 0;
+  windowTo = 0;
   hasUnaware = false;
   /** How many rows have been looked at since the table was opened. */
   rowsRead = 0;
 
   readonly #table: StretchTable;
+  /** What a fragment costs every key, or `VARIES`. */
+  readonly #cost = new Int32Array(2 * SIDE);
+  // Beside its result, `#costAt` gives what each character costs, and how much more the first and the last do.
+  #costOfEach = 0;
+  #costOfFirst = 0;
+  #costOfLast = 0;
   readonly #ends = new Uint8Array(StretchTable.ROWS);
   /** For the touches that `#addTouched` has seen in this reading, their time or `MIXED`. */
   readonly #times = new Int32Array(StretchTable.TOUCHES);
@@ -111,7 +133,7 @@ export class SweepReading {
     this.isCut = this.hasUnaware = false;
     this.#addTouched(row, 1);
     this.ownEnd = this.end;
-    return this.#readBeyond(row, -1, reach) && this.#readBeyond(row, 1, reach);
+    return this.#readBeyond(row, 1, reach) && this.#readBeyond(row, -1, reach);
   }
 
   /** For a touch on a row that has been read, and that has several. */
@@ -120,18 +142,110 @@ export class SweepReading {
     return time === MIXED ? this.#timeOfAll(touch, step, step) : time;
   }
 
-  /** The twin of `readBeyond`. */
+  /** The twin of `Reach.windowOf`. */
+  findWindow(fragment: number, now: number, reach: number): void {
+    this.isCut = false;
+    this.windowFrom = this.#edge(fragment, -1, now, reach);
+    this.windowTo = this.#edge(fragment, 1, now, reach);
+  }
+
+  /** Whether a fragment was on its author's screen just after the edit at `now`. */
+  isOnScreen(at: number, now: number): boolean {
+    const born = this.born[at] as number;
+    return born <= now && (born & 1) === 0 && (this.diedOnScreen[at] as number) > now;
+  }
+
+  /** Sets `windowStart` or `windowEnd`, and returns the offset there. */
+  #edge(origin: number, way: 1 | -1, now: number, reach: number): number {
+    const costs = this.#cost;
+    const outermost = way > 0 ? this.end - 1 : this.start;
+    let room = reach;
+    let isInGap = true;
+    let at = origin;
+    let edge = (way > 0 ? this.to[outermost] : this.from[outermost]) as number;
+    while (at !== outermost) {
+      at += way;
+      let cost = costs[at] as number;
+      if (cost === VARIES) {
+        if (this.edited[at] === now) {
+          if (isInGap) room = reach;
+          continue;
+        }
+        cost = this.#costAt(at, now);
+      }
+      if (cost >= room) {
+        this.isCut = true;
+        edge = this.#edgeIn(at, way, now, room);
+        break;
+      }
+      room -= cost;
+      isInGap &&= !this.isOnScreen(at, now);
+    }
+    if (way > 0) this.windowEnd = at + 1;
+    else this.windowStart = at;
+    return edge;
+  }
+
+  #edgeIn(at: number, way: 1 | -1, now: number, room: number): number {
+    const table = this.#table;
+    const row = this.row[at] as number;
+    const size = table.size[row] as number;
+    if (size === 1 || !this.#isWholeRow(at))
+      return (way > 0 ? this.to[at] : this.from[at]) as number;
+    this.#costAt(at, now);
+    const nearest = way > 0 ? this.#costOfFirst : this.#costOfLast;
+    const count = charactersWithin(room - nearest, this.#costOfEach, size);
+    return table.offsetOf(row, way > 0 ? count : size - count);
+  }
+
+  #isWholeRow(at: number): boolean {
+    const { offset } = this.#table;
+    const row = this.row[at] as number;
+    return this.from[at] === offset[row] && this.to[at] === offset[row + 1];
+  }
+
+  /** The twin of `Reach.costsOf`. */
+  #costAt(at: number, now: number): number {
+    const table = this.#table;
+    const row = this.row[at] as number;
+    const isWhole = this.#isWholeRow(at);
+    const size = isWhole ? (table.size[row] as number) : 1;
+    this.#costOfFirst = this.#costOfLast = 0;
+    if ((this.met[at] as number) >= now) {
+      this.#costOfEach = Number(this.isOnScreen(at, now));
+      return size * this.#costOfEach;
+    }
+    const index = isWhole ? 0 : table.indexAt(row, this.from[at] as number);
+    const first = table.firstTouch[row] as number;
+    const touches = table.touches[row] as number;
+    this.#costOfEach = 0;
+    for (let touch = first; touch < first + touches; touch++) {
+      const step = table.stepOn(row, touch, index);
+      const time = touches === 1 ? (this.born[at] as number) : this.timeOf(touch, step);
+      if ((time & 1) === 0 || time >= now) continue;
+      this.#costOfEach++;
+      if (!table.beginsSpan[touch]) continue;
+      if (step === table.lowest[touch]) this.#costOfFirst += SPAN_COST;
+      else if (isWhole) this.#costOfLast += SPAN_COST;
+    }
+    return size * this.#costOfEach + this.#costOfFirst + this.#costOfLast;
+  }
+
+  /** The twin of `EditRun.#readBeyond` and, once the room is spent, of its `#screenBefore`. */
   #readBeyond(origin: number, way: 1 | -1, reach: number): boolean {
     const table = this.#table;
-    const { offset, size, touches, firstTouch, lowest } = table;
+    const { offset, size, touches, firstTouch, lowest, beginsSpan } = table;
     const { following, seenBelow } = this.#run as PlainRun;
     let room = reach;
+    let isInGap = true;
+    /** How many units of context are still to be read, once the room is spent. */
+    let context = 0;
     let skipped = 0;
     /** How many fragments in a row have been steady, and how many units they have since the last with a stop. */
     let steady = 0;
     let sinceStop = Infinity;
     let row = origin + way;
-    for (; room > 0; row += way) {
+    for (; room > 0 || context > 0; row += way) {
       if (row === table.end || row < table.start) {
         const outcome = way > 0 ? table.append() : table.prepend();
         if (outcome === "no more") break;
@@ -153,23 +267,36 @@ export class SweepReading {
       const touch = firstTouch[row] as number;
       const low = lowest[touch] as number;
       const time = touches[row] === 1 ? this.#timeOfAll(touch, low, low + count - 1) : MIXED;
-      if (time === FUTURE) continue;
+      if (time === FUTURE || (time === UNAWARE_OF_ALL && room <= 0)) continue;
       if (way > 0 ? this.end > 2 * SIDE - MAX_SIZE : this.start < MAX_SIZE)
         return this.#giveUp(Math.abs(row - origin) - skipped);
-      let cost: number;
+      const nearest = way > 0 ? this.end : this.start - 1;
+      let role = time === PAST ? STEADY : VARYING;
+      let cost = 0;
       if (time === PAST || time === UNAWARE_OF_ALL) {
         const at = this.#add(row, offset[row] as number, offset[row + 1] as number, way);
         this.born[at] = time;
         this.died[at] = this.diedOnScreen[at] = this.edited[at] = FUTURE;
         this.met[at] = time === PAST ? FUTURE : time;
         if (time !== PAST) this.hasUnaware = true;
-        cost = time === PAST ? count : count + STEP_COST;
+        else isInGap = false;
+        cost = time === PAST ? count : count + SPAN_COST * (beginsSpan[touch] as number);
+        this.#cost[at] = cost;
       } else {
-        cost = this.#addTouched(row, way);
-        if (cost < 0) continue;
+        role = this.#addTouched(row, way);
+        if (role === ABSENT) continue;
+        for (let at = nearest; role !== EDITED && this.start <= at && at < this.end; at += way) {
+          cost += this.#cost[at] === VARIES ? this.#costAt(at, 0) : (this.#cost[at] as number);
+          isInGap &&= !this.isOnScreen(at, 0);
+        }
       }
-      room -= cost;
-      if (cost !== count) {
+      if (room <= 0) {
+        for (let at = nearest; at >= this.start; at--) context -= this.#contextIn(at);
+        continue;
+      }
+      room = role === EDITED && isInGap ? reach : room - cost;
+      if (room <= 0 && way < 0 && this.#mayShowEnding()) context = CONTEXT;
+      if (role !== STEADY) {
         steady = 0;
         sinceStop = Infinity;
         continue;
@@ -186,6 +313,22 @@ export class SweepReading {
     this.rowsRead += Math.abs(row - origin) - skipped;
     if (room <= 0) this.isCut = true;
     return true;
+  }
+
+  /** Whether a stop or a closer that has been read may have been on the screen. If none was, no context matters. */
+  #mayShowEnding(): boolean {
+    for (let index = this.endersStart; index < this.endersEnd; index++)
+      if (((this.born[this.enders[index] as number] as number) & 1) === 0) return true;
+    return false;
+  }
+
+  /** How much of the context that is needed a fragment gives. */
+  #contextIn(at: number): number {
+    if (!this.isOnScreen(at, 0)) return 0;
+    const [from, to] = [this.from[at] as number, this.to[at] as number];
+    for (let unit = from; unit < to; unit++)
+      if (kindOf(this.#table.units[unit] as number) >= Unit.BREAK) return CONTEXT;
+    return to - from;
   }
 
   #giveUp(rows: number): false {
@@ -210,7 +353,7 @@ export class SweepReading {
       : textOf(outermost) + inner.slice(0, 2 * LOOK_BEHIND);
   }
 
-  /** Adds any row, as `EditRun.roleOf` sees it. Returns how much of a reach it takes, or -1 if it is absent. */
+  /** Adds any row that is not absent, and returns its role as `EditRun.roleOf` sees it. */
   #addTouched(row: number, way: 1 | -1): number {
     const table = this.#table;
     const count = table.size[row] as number;
@@ -234,7 +377,8 @@ export class SweepReading {
       if (time & 1) isVarying = true;
       if (time !== (touch === first ? PAST : FUTURE)) isSteady = false;
     }
-    if (isUniform && !isEdited && !isVarying && !isSteady) return -1;
+    if (this.#times[first] === FUTURE) return ABSENT;
+    if (isUniform && !isEdited && !isVarying && !isSteady) return ABSENT;
     if (isUniform) {
       const at = this.#add(row, table.offset[row] as number, table.offset[row + 1] as number, way);
       this.#label(at, row, 0);
@@ -245,8 +389,8 @@ export class SweepReading {
         this.#label(at, row, index);
       }
     }
-    if (isEdited) return 0;
-    return isUniform && isSteady ? count : count + STEP_COST * touches;
+    if (isEdited) return EDITED;
+    return isUniform && isSteady ? STEADY : VARYING;
   }
 
   #label(at: number, row: number, index: number): void {
@@ -256,8 +400,10 @@ export class SweepReading {
     let diedOnScreen = FUTURE;
     let edited = FUTURE;
     let met = FUTURE;
+    let varies = false;
     for (let touch = first; touch < first + (table.touches[row] as number); touch++) {
       const time = this.timeOf(touch, table.stepOn(row, touch, index));
+      varies ||= time >= 0 && time !== FUTURE;
       if (time & 1) met = Math.min(met, time);
       else if (isOwn(time)) edited = time;
       if (touch === first) this.born[at] = time;
@@ -269,7 +415,8 @@ export class SweepReading {
     this.died[at] = died;
     this.diedOnScreen[at] = diedOnScreen;
     this.edited[at] = edited;
-    this.met[at] = met;
+    this.met[at] = Math.max(met, (this.born[at] as number) - 1);
+    this.#cost[at] = varies ? VARIES : this.#costAt(at, 0);
     if (met !== FUTURE) this.hasUnaware = true;
   }
 
@@ -289,7 +436,8 @@ export class SweepReading {
     for (let at = offset[row] as number; at < (offset[row + 1] as number); at++) {
       const kind = kindOf(units[at] as number);
       if (kind === Unit.BREAK) ends = HAS_BREAK;
-      else if (kind === Unit.STOP && ends === NO_END) ends = HAS_STOP;
+      else if (kind === Unit.STOP) ends = Math.max(ends, HAS_STOP);
+      else if (kind === Unit.CLOSER) ends = Math.max(ends, HAS_CLOSER);
     }
     this.#ends[row] = ends;
     return ends;

@@ -1,5 +1,5 @@
 import type { StretchTable } from "../../laptop";
-import { endsSentence, kindOf, LOOK_BEHIND, Unit } from "./sentences";
+import { endsSentence, isInEnding, kindOf, LOOK_BEHIND, Unit } from "./sentences";
 import { FUTURE, type SweepReading } from "./sweep-reading";
 
 const REMEMBERED = 256;
@@ -21,15 +21,23 @@ export class SweepSentences {
   readonly #context: number[] = [];
   #contextStart = 0;
   #contextEnd = 0;
+  /** The first and the last of their offsets, or -1 where a window has cut them short. */
+  #contextFrom = 0;
+  #contextLast = 0;
 
-  // For some stops in each of the two views: the reading, the stop's offset, and whether it ends a sentence.
+  // For some stops in each of the two views: the reading, the stop's offset, whether it ends a sentence,
+  // and the first and the last offset that were read to tell.
   readonly #knownIn = new Float64Array(2 * REMEMBERED);
   readonly #knownAt = new Int32Array(2 * REMEMBERED);
   readonly #knownToEnd = new Uint8Array(2 * REMEMBERED);
+  readonly #knownFrom = new Int32Array(2 * REMEMBERED);
+  readonly #knownLast = new Int32Array(2 * REMEMBERED);
 
   // The version that is being read. The fragments from `#undoneStart` up to `#undoneEnd` lack the edit.
   #isMerged = false;
   #now = 0;
+  /** Nothing before this offset is read, even as context. */
+  #floor = 0;
   #undoneStart = 0;
   #undoneEnd = 0;
 
@@ -56,6 +64,7 @@ export class SweepSentences {
     const partFrom = this.#reading.from[start] as number;
     const partTo = this.#reading.to[end - 1] as number;
     this.#isMerged = isMerged;
+    this.#floor = isMerged ? this.#reading.windowFrom : 0;
     this.#undoneStart = this.#undoneEnd = start;
     const afterEnd = this.#list(after);
     this.#undoneEnd = end;
@@ -78,13 +87,16 @@ export class SweepSentences {
   #list(ends: number[]): number {
     const reading = this.#reading;
     let count = 0;
-    let startFragment = reading.start;
-    let start = reading.from[startFragment] as number;
-    let readTo = start;
+    const { windowStart, windowEnd, windowFrom, windowTo } = reading;
+    let startFragment = windowStart;
+    let start = windowFrom;
+    let readTo = this.#isMerged || !reading.isCut ? start : this.#startOfEnding();
     for (let index = reading.endersStart; index < reading.endersEnd; index++) {
       const fragment = reading.enders[index] as number;
+      if (fragment >= windowEnd) break;
       if (!this.#stands(fragment)) continue;
-      for (let at = reading.from[fragment] as number; at < (reading.to[fragment] as number); at++) {
+      const end = Math.min(reading.to[fragment] as number, windowTo);
+      for (let at = reading.from[fragment] as number; at < end; at++) {
         const kind = kindOf(this.#units[at] as number);
         if (at < readTo || (kind !== Unit.BREAK && kind !== Unit.STOP)) continue;
         this.#fragment = fragment;
@@ -92,14 +104,23 @@ export class SweepSentences {
         const isEnd = kind === Unit.BREAK || this.#passStops();
         const endFragment = this.#fragment;
         readTo = this.#at + 1;
-        if (!isEnd) continue;
+        if (!isEnd || readTo <= start) continue;
         count = this.#addTrimmed(ends, count, startFragment, start, endFragment, readTo);
         startFragment = endFragment;
         start = readTo;
       }
     }
-    const last = reading.end - 1;
-    return this.#addTrimmed(ends, count, startFragment, start, last, reading.to[last] as number);
+    return this.#addTrimmed(ends, count, startFragment, start, windowEnd - 1, windowTo);
+  }
+
+  /** The window may begin in the middle of the stops and closers that end a sentence. */
+  #startOfEnding(): number {
+    let start = this.#reading.windowFrom;
+    this.#fragment = this.#reading.windowStart;
+    this.#at = start;
+    for (let left = LOOK_BEHIND; left > 0 && this.#back() && isInEnding(this.#kind()); left--)
+      start = this.#at;
+    return start;
   }
 
   #addTrimmed(
@@ -126,11 +147,23 @@ export class SweepSentences {
   #passStops(): boolean {
     const at = this.#at;
     const slot = 2 * (at & (REMEMBERED - 1)) + Number(this.#isMerged);
-    const { serial } = this.#reading;
-    if (this.#knownIn[slot] === serial && this.#knownAt[slot] === at)
+    const { serial, windowTo } = this.#reading;
+    if (
+      this.#knownIn[slot] === serial &&
+      this.#knownAt[slot] === at &&
+      (this.#knownFrom[slot] as number) >= this.#floor &&
+      (this.#knownLast[slot] as number) < windowTo
+    )
       return this.#knownToEnd[slot] === 1;
     const isEnd = this.#readStops();
-    if (this.#at === at && this.#isSameForAllKeys(this.#contextStart, this.#contextEnd)) {
+    const isWhole = this.#contextFrom >= 0 && this.#contextLast >= 0;
+    if (
+      isWhole &&
+      this.#at === at &&
+      this.#isSameForAllKeys(this.#contextStart, this.#contextEnd)
+    ) {
+      this.#knownFrom[slot] = this.#contextFrom;
+      this.#knownLast[slot] = this.#contextLast;
       this.#knownIn[slot] = serial;
       this.#knownAt[slot] = at;
       this.#knownToEnd[slot] = Number(isEnd);
@@ -148,6 +181,14 @@ export class SweepSentences {
       context.push(this.#units[this.#at] as number);
     context.reverse();
     this.#contextStart = context.length < LOOK_BEHIND ? this.#reading.start : this.#fragment;
+    const { isCut } = this.#reading;
+    this.#contextFrom =
+      context.length === LOOK_BEHIND
+        ? this.#at
+        : isCut
+          ? -1
+          : (this.#reading.from[this.#reading.start] as number);
+    this.#contextLast = isCut ? -1 : this.#reading.windowTo - 1;
     const stopsStart = context.length;
     let stopsEnd = stopsStart;
     let closersEnd = stopsStart;
@@ -161,6 +202,7 @@ export class SweepSentences {
       else if (kind !== Unit.CLOSER || index !== closersEnd) {
         if (kind >= Unit.BREAK) continue;
         this.#contextEnd = this.#fragment + 1;
+        this.#contextLast = this.#at;
         break;
       }
       closersEnd++;
@@ -189,10 +231,10 @@ export class SweepSentences {
   }
 
   #forward(): boolean {
-    const { from, to, end } = this.#reading;
+    const { from, to, windowEnd, windowTo } = this.#reading;
     let fragment = this.#fragment;
-    if (++this.#at < (to[fragment] as number) && this.#stands(fragment)) return true;
-    do if (++fragment === end) return false;
+    if (++this.#at < (to[fragment] as number) && this.#stands(fragment)) return this.#at < windowTo;
+    do if (++fragment >= windowEnd) return false;
     while (!this.#stands(fragment));
     this.#fragment = fragment;
     this.#at = from[fragment] as number;
@@ -202,12 +244,13 @@ export class SweepSentences {
   #back(): boolean {
     const { from, to, start } = this.#reading;
     let fragment = this.#fragment;
-    if (--this.#at >= (from[fragment] as number) && this.#stands(fragment)) return true;
+    if (--this.#at >= (from[fragment] as number) && this.#stands(fragment))
+      return this.#at >= this.#floor;
     do if (--fragment < start) return false;
     while (!this.#stands(fragment));
     this.#fragment = fragment;
     this.#at = (to[fragment] as number) - 1;
-    return true;
+    return this.#at >= this.#floor;
   }
 
   #stands(fragment: number): boolean {

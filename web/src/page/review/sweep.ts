@@ -61,7 +61,7 @@ export class Sweeper {
 
   /**
    * Judges `steps`, which lie between two characters, in place of what was known of them. It takes in the rest of any
-   * group that has one, and adds those to `steps`.
+   * clash or group that has one, and adds those to `steps`.
    */
   *judgeAgain(
     steps: StepSet,
@@ -75,10 +75,10 @@ export class Sweeper {
       .filter((clash) => !(clash instanceof ClashGroup) && isOf(clash, steps))
       .concat(groups);
     let { first, last } = between;
-    for (const group of groups) {
-      for (const range of group.own) steps.add(range);
-      if (this.#replica.precedes(group.first, first)) first = group.first;
-      if (this.#replica.precedes(last, group.last)) last = group.last;
+    for (const clash of outdated) {
+      for (const range of clash.own) steps.add(range);
+      if (this.#replica.precedes(clash.first, first)) first = clash.first;
+      if (this.#replica.precedes(last, clash.last)) last = clash.last;
     }
     yield* this.judge(steps, [{ first, last }], onFiled);
     for (const clash of outdated) this.#index.drop(clash);

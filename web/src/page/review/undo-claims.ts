@@ -2,7 +2,7 @@ import type { Extension, Text, Transaction } from "@codemirror/state";
 import type { Author, Deed, IdRange, Section, SectionRange, Story, Version } from "../../laptop";
 import { versionBefore } from "../editor/moments";
 import { beforeEdit } from "../editor/story-binding";
-import { REACHES } from "./clashes";
+import { REACHES } from "./reach";
 import { claimUnseen, type ReviewAnnotations } from "./review-annotations";
 import { hasFirmEnd, type Range, sentencesOf } from "./sentences";
 import { joined, stepsOn } from "./steps";

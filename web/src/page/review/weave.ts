@@ -47,24 +47,38 @@ export class Weave {
     }
   }
 
-  /** The sentences of the version that has the fragments which `shows` passes. */
-  sentences(shows: (fragment: Fragment) => boolean): Range[] {
-    const shown = this.fragments.filter(shows);
+  /**
+   * The sentences in a range of the version that has the fragments which `shows` passes.
+   *
+   * @param context where the text begins that may bear on them
+   */
+  sentences(
+    shows: (fragment: Fragment) => boolean,
+    range: Range = { from: 0, to: this.#length },
+    context = range.from,
+  ): Range[] {
+    const before = context < range.from ? this.#cutTo({ from: context, to: range.from }) : [];
+    const prefix = textOf(before.filter(shows));
+    const shown = this.#cutTo(range).filter(shows);
     let index = 0;
-    let start = 0;
+    let start = prefix.length;
     const offsetOf = (position: number) => {
       while (start + (shown[index] as Fragment).text.length <= position)
         start += (shown[index++] as Fragment).text.length;
       return (shown[index] as Fragment).from + position - start;
     };
-    return sentencesOf(textOf(shown)).map(({ from, to }) => ({
+    return sentencesOf(prefix + textOf(shown), prefix.length).map(({ from, to }) => ({
       from: offsetOf(from),
       to: offsetOf(to - 1) + 1,
     }));
   }
 
   /** The fragments in a range, cut to it. */
-  within({ from, to }: Range): Fragment[] {
+  within(range: Range): Fragment[] {
+    return this.#cutTo(range);
+  }
+
+  #cutTo({ from, to }: Range): Fragment[] {
     const all = this.fragments;
     return all
       .slice(

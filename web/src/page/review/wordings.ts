@@ -1,6 +1,6 @@
-import type { Author, ReadonlyReplica, SectionRange, Step } from "../../laptop";
+import type { Author, Id, ReadonlyReplica, SectionRange, Step, Way } from "../../laptop";
 import type { Card } from "./card-set";
-import { REACHES } from "./clashes";
+import { REACHES, SPAN_COST } from "./reach";
 import type { Range } from "./sentences";
 import { groupBy, had, stepOf } from "./steps";
 import { readBetween, readBeyond, type Versions } from "./surroundings";
@@ -65,8 +65,15 @@ export function wordingsOf(
   };
   const inside = readBetween(replica, card, versions, MAX_STRETCHES);
   if (inside.isCut) return [];
-  const before = readBeyond(replica, card.first, "previous", versions, REACHES[1]).stretches;
-  const after = readBeyond(replica, card.last, "next", versions, REACHES[1]).stretches;
+  const beyond = (character: Id, way: Way) => {
+    // Wordings are read afresh each time, and all screens with the same edits have the same stretches.
+    let room: number = REACHES[1];
+    return readBeyond(replica, character, way, versions, ({ size, deleted }, role) => {
+      room -= size + (role === "steady" ? 0 : SPAN_COST * (1 + deleted.length));
+      return room > 0;
+    }).stretches;
+  };
+  const [before, after] = [beyond(card.first, "previous"), beyond(card.last, "next")];
   const weave = new Weave(before.concat(inside.stretches, after), labelOf);
   const shownBy = (bit: number) => (each: Fragment) => stands(each, (label) => (label & bit) !== 0);
 

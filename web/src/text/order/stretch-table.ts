@@ -55,6 +55,8 @@ export class StretchTable {
   readonly lowest = new Int32Array(StretchTable.TOUCHES);
   /** Whether the lowest step is on the row's last character. */
   readonly isBackward = new Uint8Array(StretchTable.TOUCHES);
+  /** Whether the lowest step is the first of its span. */
+  readonly beginsSpan = new Uint8Array(StretchTable.TOUCHES);
   /** One touch's steps had all of another's if its `seenBelow` is above the other's `following`. If not, they still may have. */
   readonly seenBelow = new Int32Array(StretchTable.TOUCHES);
   readonly following = new Int32Array(StretchTable.TOUCHES);
@@ -201,6 +203,9 @@ export class StretchTable {
     const { spans } = nodes.logs;
     this.size[row] = to - from;
     this.firstTouch[row] = this.touchCount;
+    this.beginsSpan[this.touchCount] = Number(
+      spans.start(nodes.logOf(piece).spanOf(from)) === from,
+    );
     this.#addTouch(row, nodes.get(piece, LOG), nodes.get(piece, BURST), from, to - 1);
     for (let by = nodes.get(piece, DELETION); by; by = nodes.earlierThan(by)) {
       const span = nodes.spanOf(by);
@@ -211,6 +216,8 @@ export class StretchTable {
         spans.stepThatDeleted(span, from),
         spans.stepThatDeleted(span, to - 1),
       );
+      const touch = this.touchCount - 1;
+      this.beginsSpan[touch] = Number(spans.start(span) === this.lowest[touch]);
     }
     this.touches[row] = this.touchCount - (this.firstTouch[row] as number);
     if (this.touches[row] === 1) this.mostFollowing[row >> StretchTable.BLOCK_BITS] = ABOVE_ALL;

@@ -1,0 +1,121 @@
+/**
+ * How far a place may go in a sentence that goes on and on.
+ *
+ * A reach is spent character by character, outwards from the edit, and what a character costs follows from the steps on
+ * it that the edit had seen or was unaware of. Stretches, runs and later edits play no part, so every screen that has
+ * those steps ends the place at the same character.
+ */
+import type { Step } from "../../laptop";
+import type { Range } from "./sentences";
+import { type Fragment, stands } from "./weave";
+
+/**
+ * The longer reach is the rule's limit. The shorter is tried first, and is enough if it already finds a clash:
+ * a tally that 150 people type on one line would otherwise cost milliseconds a key.
+ */
+export const REACHES = [512, 8_192] as const;
+
+/** An unaware step that begins a span costs this much more, so a crowded spot takes no longer to read than others. */
+export const SPAN_COST = 8;
+
+/** The characters within an edit's reach. */
+export interface Window extends Range {
+  /** Whether the reach was spent on either side. */
+  readonly isCut: boolean;
+}
+
+/** Whether a step at this time was made unaware of some edit of an `EditRun`. */
+export function isUnaware(time: number): boolean {
+  return Number.isFinite(time) && !Number.isInteger(time);
+}
+
+/** Which times a view has, just before or just after the edit at `now`. */
+export function view(kind: "own" | "merged", now: number, isDone: boolean) {
+  return (time: number): boolean =>
+    time < now ? kind === "merged" || !isUnaware(time) : isDone && time === now;
+}
+
+/** Whether a fragment was on its author's screen just after the edit at `now`. */
+export function isOnScreen(fragment: Fragment, now: number): boolean {
+  return stands(fragment, view("own", now, true));
+}
+
+/**
+ * Whether a step at `time` on a fragment was made unaware of the edit at `now`. Whoever deleted a character that was
+ * typed after the edit had received the edit, whatever their stamps say.
+ */
+export function meets({ labels }: Fragment, time: number, now: number): boolean {
+  return isUnaware(time) && time < now && (labels[0] as number) <= now;
+}
+
+/** How many of a fragment's characters are in a window that ends in it. The one that spends the last of the room is. */
+export function charactersWithin(room: number, costOfEach: number, size: number): number {
+  return Math.max(1, Math.min(size, Math.ceil(room / costOfEach)));
+}
+
+/** Spends reaches on the fragments of one run's weaves. */
+export class Reach {
+  readonly #beginsSpan: (step: Step) => boolean;
+  readonly #spanTimes = new WeakMap<Fragment, [onFirst: number[], onLast: number[]]>();
+
+  constructor(beginsSpan: (step: Step) => boolean) {
+    this.#beginsSpan = beginsSpan;
+  }
+
+  /** What a fragment's characters cost the edit at `now`: so much `each`, and more for the first and the last. */
+  costsOf(fragment: Fragment, now: number) {
+    const count = (times: readonly number[]) =>
+      times.reduce((sum, time) => sum + Number(meets(fragment, time, now)), 0);
+    const unaware = count(fragment.labels);
+    const each = unaware || Number(isOnScreen(fragment, now));
+    const [first = 0, last = 0] = unaware ? this.#spanTimesOf(fragment).map(count) : [];
+    const all = each * fragment.size + SPAN_COST * (first + last);
+    return { each, first: SPAN_COST * first, last: SPAN_COST * last, all };
+  }
+
+  /**
+   * The window of the edit at `now`, which touched the fragment at `index`. The edit's own characters cost nothing. Each
+   * of those in its gap renews the reach, so a part has the same window from whichever of its characters it is read.
+   */
+  windowOf(fragments: readonly Fragment[], index: number, now: number, reach: number): Window {
+    let isCut = false;
+    const edge = (way: 1 | -1) => {
+      let [at, room, isInGap] = [index, reach, true];
+      for (let next = fragments[at + way]; next; next = fragments[at + way]) {
+        at += way;
+        if (next.labels.includes(now)) {
+          if (isInGap) room = reach;
+          continue;
+        }
+        const { each, first, last, all } = this.costsOf(next, now);
+        if (all >= room) {
+          isCut = true;
+          const count = charactersWithin(room - (way > 0 ? first : last), each, next.size);
+          const kept = [...next.text].slice(0, way > 0 ? count : next.size - count);
+          return next.from + kept.join("").length;
+        }
+        room -= all;
+        isInGap &&= !isOnScreen(next, now);
+      }
+      return (fragments[at] as Fragment)[way > 0 ? "to" : "from"];
+    };
+    const [from, to] = [edge(-1), edge(1)];
+    return { from, to, isCut };
+  }
+
+  /** The times of the steps that begin spans. A stretch lies in one span of each of its authors, so those are at its ends. */
+  #spanTimesOf(fragment: Fragment): [number[], number[]] {
+    const { stretch, index, size, labels } = fragment;
+    const timesOn = (at: number) =>
+      stretch.stepsOn(at).flatMap((step, touch) => {
+        const time = labels[touch] as number;
+        return isUnaware(time) && this.#beginsSpan(step) ? time : [];
+      });
+    let times = this.#spanTimes.get(fragment);
+    if (!times) {
+      times = [timesOn(index), size > 1 ? timesOn(index + size - 1) : []];
+      this.#spanTimes.set(fragment, times);
+    }
+    return times;
+  }
+}

@@ -1,0 +1,91 @@
+/** Promise 27's "every screen has the same cards", in sentences that are too long or too crowded to be read whole. */
+import { expect, onTestFinished, test } from "vitest";
+import { REACHES } from "../../src/page/review/reach";
+import { summaryByEveryEdit } from "./support/every-edit";
+import { type Shape, screensOf } from "./support/many-screens";
+import type { Reviewer } from "./support/reviewer";
+
+const SEED = Number(process.env.SEED);
+/** For a long run: `TIMES=100 web/run test same-cards --testTimeout 0`. */
+const TIMES = Number(process.env.TIMES ?? 1);
+
+interface Stories extends Shape {
+  readonly are: string;
+  readonly stories: number;
+  /** In place of the real ones. With short reaches, small stories meet all the ways in which one can end. */
+  readonly reaches?: [number, number];
+}
+
+test.each<Stories>([
+  {
+    are: "one long sentence",
+    stories: 2,
+    writers: 4,
+    turns: 20,
+    sentences: 60,
+    hearsEvery: 3,
+    ends: [" "],
+  },
+  {
+    are: "a sentence beyond the longer reach",
+    stories: 1,
+    writers: 3,
+    turns: 6,
+    sentences: 400,
+    hearsEvery: 3,
+    ends: [" "],
+  },
+  {
+    are: "crowded",
+    stories: 1,
+    writers: 6,
+    turns: 36,
+    sentences: 6,
+    hearsEvery: 10,
+    ends: [" ", " ", ". "],
+  },
+  {
+    are: "long for short reaches",
+    reaches: [24, 96],
+    stories: 25,
+    writers: 3,
+    turns: 14,
+    sentences: 10,
+    hearsEvery: 3,
+    ends: [" ", " ", " ", ". ", '." '],
+  },
+  {
+    are: "crowded for short reaches",
+    reaches: [48, 160],
+    stories: 4,
+    writers: 5,
+    turns: 25,
+    sentences: 6,
+    hearsEvery: 5,
+    ends: [" ", ". ", ".\n"],
+  },
+  {
+    are: "typed live with short reaches",
+    reaches: [16, 48],
+    stories: 10,
+    writers: 3,
+    turns: 30,
+    sentences: 3,
+    hearsEvery: 1,
+    ends: [" ", ". "],
+  },
+])("every screen has the same cards, in stories that are $are", ({ stories, ...shape }) => {
+  const real = [...REACHES];
+  Object.assign(REACHES, shape.reaches);
+  onTestFinished(() => void Object.assign(REACHES, real));
+  let cards = 0;
+  for (let seed = SEED; seed < SEED + stories * TIMES; seed++) {
+    const screens = screensOf(seed, shape);
+    const expected = summaryByEveryEdit(screens.reloaded as Reviewer);
+
+    for (const [name, each] of Object.entries(screens))
+      expect(each.summary(), `seed ${seed}, ${name}`).toEqual(expected);
+    cards += expected.length;
+  }
+  expect(cards).toBeGreaterThanOrEqual(stories);
+});
