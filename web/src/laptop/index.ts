@@ -35,6 +35,7 @@ export {
   INLINE_STYLES,
   layerOf,
   MARK_FIELD,
+  MAX_DELETIONS,
   ON,
   SECTIONS,
   STYLES,

@@ -40,6 +40,7 @@ export type { History } from "./history/history";
 export { TransactionAssembler } from "./history/transaction-assembler";
 export { covers, raise, type Version, versionWithin, writeVersion } from "./history/version";
 export type { AttributedText, Deed, Step } from "./order/attributed-text";
+export { MAX_DELETIONS } from "./order/nodes";
 export type { Horizon, Way } from "./order/piece-walk";
 export { StretchTable } from "./order/stretch-table";
 export type { Change, SectionChange } from "./order/text-order";

@@ -3,7 +3,9 @@ import { expect, onTestFinished, test } from "vitest";
 import { REACHES } from "../../src/page/review/reach";
 import { summaryByEveryEdit } from "./support/every-edit";
 import { type Shape, screensOf } from "./support/many-screens";
-import type { Reviewer } from "./support/reviewer";
+import { Reviewer } from "./support/reviewer";
+import { draftOf } from "./support/turns";
+import { Writing } from "./support/writing";
 
 const SEED = Number(process.env.SEED);
 /** For a long run: `TIMES=100 web/run test same-cards --testTimeout 0`. */
@@ -74,6 +76,16 @@ test.each<Stories>([
     hearsEvery: 1,
     ends: [" ", ". "],
   },
+  {
+    are: "cut by eleven writers at once",
+    areRivals: true,
+    stories: 2,
+    writers: 11,
+    turns: 8,
+    sentences: 3,
+    hearsEvery: 2,
+    ends: [". ", ".\n"],
+  },
 ])("every screen has the same cards, in stories that are $are", ({ stories, ...shape }) => {
   const real = [...REACHES];
   Object.assign(REACHES, shape.reaches);
@@ -88,4 +100,35 @@ test.each<Stories>([
     cards += expected.length;
   }
   expect(cards).toBeGreaterThanOrEqual(stories);
+});
+
+test("when twelve people delete the same words, the order of arrival changes no card or wording, and one check closes them everywhere", () => {
+  for (let seed = SEED; seed < SEED + 60 * TIMES; seed++) {
+    const writing = new Writing(seed);
+    const first = draftOf(writing, { sentences: 3, ends: [". "] });
+    const contested = 2 + writing.below(first.text.length - 14);
+    const writers = Array.from({ length: 12 }, (_, index) => {
+      const writer = new Reviewer(`u${index}`).receive(first);
+      writer.splice(
+        contested - writing.below(3),
+        4 + writing.below(6),
+        writing.pick(["", "", "z"]),
+      );
+      writer.seconds += 5;
+      if (writing.below(3) === 0) writer.splice(writing.below(writer.text.length), 0, "k");
+      return writer;
+    });
+    const follower = new Reviewer("follower");
+    for (const writer of writers) follower.receive(writer).cards();
+    const late = new Reviewer("late", 400, undefined, { mostLooks: () => 0 });
+    late.receive(...writers.toReversed());
+    const wordings = (of: Reviewer) =>
+      of.cards().map((card) => of.wordings(card).map(({ users, text }) => [users, text]));
+
+    expect(late.summary(), `seed ${seed}`).toEqual(follower.summary());
+    expect(wordings(late), `seed ${seed}`).toEqual(wordings(follower));
+    const listed = late.cards().flatMap(({ steps }) => steps.map(({ author }) => author));
+    expect(new Set(listed), `seed ${seed}`).toEqual(new Set(writers.map(({ author }) => author)));
+    expect(late.receive(follower.check(true)).cards(), `seed ${seed}`).toEqual([]);
+  }
 });

@@ -1,11 +1,17 @@
 import type { Author, Id, IdRange, ReadonlyReplica, Section } from "../../laptop";
 import { type Card, CardSet } from "./card-set";
-import { ClashGroup } from "./clash-group";
-import type { Clash } from "./clashes";
+import { ClashGroup, PackedSteps } from "./clash-group";
+import type { Clash, Verdict } from "./clashes";
 import { CutHints } from "./cut-hints";
 import type { Work } from "./fair-turns";
-import { CARD_STATUSES, type CardStatus, type ReviewAnnotations } from "./review-annotations";
-import { StepSet } from "./steps";
+import {
+  CARD_STATUSES,
+  type CardStatus,
+  type Checker,
+  type ReviewAnnotations,
+  statusBy,
+} from "./review-annotations";
+import { joined, StepSet } from "./steps";
 
 /** In the order of the page. */
 export const SECTIONS_IN_ORDER = ["headline", "note", "body"] as const satisfies Section[];
@@ -90,6 +96,43 @@ export class CardIndex {
     const set = StepSet.of([steps]);
     for (const group of this.groupsOn({ first: character, last: character }))
       if (group.members.overlap(set)) this.spoil(group);
+  }
+
+  /**
+   * Files a run's verdicts, and returns the groups that it has made of them. A thousand people may have deleted the same
+   * passage, so the keys that met only crowded characters are not kept one by one.
+   */
+  fileAll(author: Author, verdicts: readonly Verdict[]): ClashGroup[] {
+    const replica = this.#replica;
+    const crowds: { first: Id; last: Id; own: IdRange[]; checkers: Checker[] }[] = [];
+    for (const { own, clash } of verdicts) {
+      const isInCrowd =
+        verdicts.length > 1 &&
+        clash?.reason === "concurrent" &&
+        clash.others.length + clash.claimed.length === 0;
+      this.file(author, (own[0] as IdRange).from, isInCrowd ? undefined : clash);
+      if (!isInCrowd) continue;
+      const { first, last } = clash;
+      const [crowd, checkers] = [crowds.at(-1), this.#annotations.checkersOf(own)];
+      const isAlike =
+        crowd?.checkers.length === checkers.length &&
+        crowd.checkers.every((it) => checkers.includes(it));
+      if (isAlike && !replica.precedes(crowd.last, first)) {
+        crowd.own.push(...own);
+        if (replica.precedes(first, crowd.first)) crowd.first = first;
+        if (replica.precedes(crowd.last, last)) crowd.last = last;
+      } else crowds.push({ first, last, own: [...own], checkers });
+    }
+    const packed = (ranges: IdRange[]) =>
+      new PackedSteps(
+        [author],
+        Int32Array.from(joined(ranges).flatMap(({ from, to }) => [0, from, to])),
+      );
+    return crowds.map(({ first, last, own, checkers }) => {
+      const group = new ClashGroup(statusBy(checkers), first, last, packed(own), packed([]));
+      this.add(group);
+      return group;
+    });
   }
 
   /** Replaces what was known, outside groups, of the part of an edit that begins with this step. */

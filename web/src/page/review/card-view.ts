@@ -23,7 +23,6 @@ const REASONS: Clash["reason"][] = [
   "suggested",
   "too-soon",
   "concurrent",
-  "crowded",
   "baseless",
 ];
 
@@ -109,8 +108,6 @@ function why({ reason, edit: { author }, others, claimed }: Clash): string {
       return `${author.user} undid an edit after ${colleagues} had changed these words, or what may be a copy of them.`;
     case "shifted":
       return `A script moved these lines while ${author.user} was changing them. Make sure that the change is in the right row.`;
-    case "crowded":
-      return `${author.user} deleted words that many others had deleted at the same time.`;
     case "remade":
       return "A laptop put these edits back after the desk was restored from a backup. Words may be missing, doubled or out of order.";
   }

@@ -356,14 +356,13 @@ export class ClashSearch {
     return ranges;
   }
 
-  *#judge(range: IdRange, { judged }: Round): Work {
+  *#judge(range: IdRange, { judged, fresh }: Round): Work {
     for (const run of runsIn(this.#replica, this.#annotations, range, judged)) {
       const { author, firstStep: from, nextStep: to } = run;
       this.#index.spoilGroupsOf({ author, from, to }, run.character);
-      for (const { own, clash } of judge(run, this.#shifted)) {
-        this.#index.file(run.author, (own[0] as IdRange).from, clash);
-        for (const each of own) judged.add(each);
-      }
+      const verdicts = judge(run, this.#shifted);
+      for (const group of this.#index.fileAll(author, verdicts)) fresh.add(group);
+      for (const each of verdicts.flatMap(({ own }) => own)) judged.add(each);
       yield;
     }
   }

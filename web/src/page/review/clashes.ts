@@ -10,7 +10,16 @@
  */
 import type { AttributedText, Id, IdRange, Step } from "../../laptop";
 import type { EditRun } from "./edit-run";
-import { isOnScreen, isUnaware, meets, REACHES, view, type Window } from "./reach";
+import {
+  isCrowded,
+  isMet,
+  isOnScreen,
+  isUnaware,
+  meets,
+  REACHES,
+  view,
+  type Window,
+} from "./reach";
 import type { Range } from "./sentences";
 import type { ShiftedLines } from "./shifted-lines";
 import { idOf, joined, rangesOn } from "./steps";
@@ -25,6 +34,7 @@ export interface Clash {
   /** The last step of its edit. A bulk merge may give its burst another number. */
   readonly edit: Omit<Step, "burst">;
   readonly own: readonly IdRange[];
+  /** None, if it met only crowded characters. */
   readonly others: readonly IdRange[];
   /** For an undo, all that it claims, wherever that lies. */
   readonly claimed: readonly IdRange[];
@@ -56,7 +66,6 @@ interface Part extends Range {
 
 /** Judges each key of a run, or the part of a transaction that holds its `character`. */
 export function judge(run: EditRun, shifted?: ShiftedLines): Verdict[] {
-  if (run.ownReason === "crowded") return [crowded(run)];
   let verdicts: Verdict[] = [];
   for (const reach of REACHES) {
     const reading = run.read(reach);
@@ -90,9 +99,6 @@ export interface Neighbours {
  * @param nearReach is enough if it already finds something unaware
  */
 export function neighboursOf(run: EditRun, nearReach: number = REACHES[0]): Neighbours {
-  const { character } = run;
-  if (run.ownReason === "crowded")
-    return { own: crowded(run).own, unaware: [], isCut: false, first: character, last: character };
   const read = (reach: number) => {
     const reading = run.read(reach);
     const unsteady = reading.stretches.filter((each) => run.roleOf(each) !== "steady");
@@ -161,10 +167,9 @@ function meetingsIn(weave: Weave) {
     const key = `${place.from} ${place.to} ${times.filter((time) => time < now).length}`;
     let meeting = known.get(key);
     if (!meeting) {
-      const met = weave
-        .within(place)
-        .filter((it) => it.labels.some((time) => meets(it, time, now)));
-      meeting = { ...hull(met), others: stepsIn(met, (time) => isUnaware(time) && time < now) };
+      const met = weave.within(place).filter((it) => isMet(it, now));
+      const listed = met.filter((it) => !isCrowded(it, now));
+      meeting = { ...hull(met), others: stepsIn(listed, (time) => meets(time, now)) };
       known.set(key, meeting);
     }
     return meeting;
@@ -184,7 +189,8 @@ function clashOf(
   const edit = run.isTransaction ? run.last : { ...run.last, step };
   const puts = shifted?.over(edit, run.characterOf(step)) ?? NONE;
   const others = puts.length > 0 ? met.others.concat(puts) : met.others;
-  if (others.length === 0 && !(run.ownReason && changed.length > 0)) return undefined;
+  if (met.from > met.to && others.length === 0 && !(run.ownReason && changed.length > 0))
+    return undefined;
   const { from, to } = hull(changed.concat(part, met));
   const isClaimed = others.some(({ author, from }) => run.isClaimed({ author, step: from }));
   return {
@@ -226,15 +232,4 @@ function stepsIn(fragments: readonly Fragment[], test: (time: number) => boolean
 
 function stepsOf({ author, firstStep, nextStep }: EditRun): IdRange {
   return { author, from: firstStep, to: nextStep };
-}
-
-/** A character records eight deletes. Whoever deleted it after that had seen none of them. */
-function crowded(run: EditRun): Verdict {
-  const { character, firstStep: step, last: edit } = run;
-  const own = [stepsOf(run)];
-  const [first, last] = [character, character];
-  return {
-    own,
-    clash: { step, edit, own, others: NONE, claimed: NONE, first, last, reason: "crowded" },
-  };
 }

@@ -10,7 +10,7 @@ import {
 } from "../../laptop";
 import { isOnScreen, Reach } from "./reach";
 import type { ReviewAnnotations, UnseenClaim } from "./review-annotations";
-import { CONTEXT, SPACE } from "./sentences";
+import { CONTEXT, IN_ENDING, SPACE } from "./sentences";
 import { had, idOf, rangesOn, type StepSet, stepOf } from "./steps";
 import type { SuggestionBase } from "./suggestion-claims";
 import { type Reading, type Role, readBeyond, stretchOf, type Versions } from "./surroundings";
@@ -39,7 +39,7 @@ export class EditRun implements IdRange, Versions {
   readonly firstStep: number;
   readonly nextStep: number;
   /** Why it needs a card even if nothing has landed in its place. */
-  readonly ownReason: "undo" | "remade" | "baseless" | "crowded" | undefined;
+  readonly ownReason: "undo" | "remade" | "baseless" | undefined;
   readonly reach = new Reach(({ author, step }) => {
     const { logs, spans } = this.#replica.history;
     return spans.start(logs.of(author).spanOf(step)) === step;
@@ -48,6 +48,8 @@ export class EditRun implements IdRange, Versions {
   readonly #stretch: AttributedText;
   /** By a step's burst, its time unless the run's author had seen it. */
   readonly #times = new Map<number, number>();
+  /** By a burst, the lowest of its steps that the run's author is known not to have had. */
+  readonly #unseenFrom = new Map<number, number>();
   /** Those of the stretch that was last asked about. */
   #fragments: readonly Fragment[] = [];
 
@@ -70,21 +72,17 @@ export class EditRun implements IdRange, Versions {
     this.#stretch = stretchOf(replica, this.character);
     const onStretch = rangesOn(this.#stretch).find(
       (each) => each.author === author && each.from <= step && step < each.to,
-    );
+    ) as IdRange;
     this.claim = annotations.claimOn(edit);
     this.firstStep = step;
-    this.nextStep = Math.min(
-      onStretch?.to ?? replica.history.spans.end(replica.history.logs.of(author).spanOf(step)),
-      transaction?.to ?? this.claim?.to ?? Infinity,
-    );
+    this.nextStep = Math.min(onStretch.to, transaction?.to ?? this.claim?.to ?? Infinity);
     this.author = author;
     this.from = edit.from;
     this.to = transaction?.to ?? this.nextStep;
     this.last = stepOf(replica, author, this.to - 1);
     this.lastBurst = Math.max(lastBurst, this.last.burst);
     this.isTransaction = transaction !== undefined;
-    if (!onStretch) this.ownReason = "crowded";
-    else if (annotations.isRemade(edit)) this.ownReason = "remade";
+    if (annotations.isRemade(edit)) this.ownReason = "remade";
     else if (annotations.isBaseless(edit)) this.ownReason = "baseless";
     else if (this.claim?.isAnywhere) this.ownReason = "undo";
   }
@@ -95,7 +93,10 @@ export class EditRun implements IdRange, Versions {
       if (step.step >= this.to) return Infinity;
       return this.isTransaction ? 0 : step.step - this.from;
     }
-    if (had(this.#replica, this.last, step) && !this.isClaimed(step)) return -Infinity;
+    if (step.step < (this.#unseenFrom.get(step.burst) ?? Infinity)) {
+      if (!had(this.#replica, this.last, step)) this.#unseenFrom.set(step.burst, step.step);
+      else if (!this.isClaimed(step)) return -Infinity;
+    }
     const time = this.#times.get(step.burst) ?? this.#timeOfUnseen(step);
     this.#times.set(step.burst, time);
     return time;
@@ -135,7 +136,8 @@ export class EditRun implements IdRange, Versions {
     const before = this.#readBeyond("previous", reach);
     const after = this.#readBeyond("next", reach);
     const stretches = before.stretches.concat(this.#stretch, after.stretches);
-    const context = before.isCut ? this.#screenBefore(stretches[0] as AttributedText) : [];
+    const needsContext = before.isCut && stretches.some(({ text }) => IN_ENDING.test(text));
+    const context = needsContext ? this.#screenBefore(stretches[0] as AttributedText) : [];
     return { stretches: context.concat(stretches), isCut: before.isCut || after.isCut };
   }
 

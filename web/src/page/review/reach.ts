@@ -5,7 +5,7 @@
  * it that the edit had seen or was unaware of. Stretches, runs and later edits play no part, so every screen that has
  * those steps ends the place at the same character.
  */
-import type { Step } from "../../laptop";
+import { MAX_DELETIONS, type Step } from "../../laptop";
 import type { Range } from "./sentences";
 import { type Fragment, stands } from "./weave";
 
@@ -17,6 +17,12 @@ export const REACHES = [512, 8_192] as const;
 
 /** An unaware step that begins a span costs this much more, so a crowded spot takes no longer to read than others. */
 export const SPAN_COST = 8;
+
+/**
+ * A character with more unaware steps than this is *crowded*. It spends all that is left of a reach, and a clash does
+ * not list its steps. Each of those has a clash of its own there, and their places go on from it.
+ */
+const CROWD = MAX_DELETIONS;
 
 /** The characters within an edit's reach. */
 export interface Window extends Range {
@@ -41,11 +47,25 @@ export function isOnScreen(fragment: Fragment, now: number): boolean {
 }
 
 /**
- * Whether a step at `time` on a fragment was made unaware of the edit at `now`. Whoever deleted a character that was
- * typed after the edit had received the edit, whatever their stamps say.
+ * Whether the steps on a fragment that were unaware of the edit at `now` count. They do not if it was typed after the
+ * edit, since whoever deleted it then had the edit, whatever their stamps say. Nor do they if the edit's author had seen
+ * as many deletes of it as a piece remembers, since a walk may step over it.
  */
-export function meets({ labels }: Fragment, time: number, now: number): boolean {
-  return isUnaware(time) && time < now && (labels[0] as number) <= now;
+export function isMet({ labels }: Fragment, now: number): boolean {
+  if ((labels[0] as number) > now || !labels.some((time) => meets(time, now))) return false;
+  return (
+    labels.length <= MAX_DELETIONS + 1 ||
+    labels.slice(1).filter((time) => time === -Infinity).length < MAX_DELETIONS
+  );
+}
+
+export function isCrowded({ labels }: Fragment, now: number): boolean {
+  return labels.length > CROWD && labels.filter((time) => meets(time, now)).length > CROWD;
+}
+
+/** Whether a step at `time` was made unaware of the edit at `now`. */
+export function meets(time: number, now: number): boolean {
+  return time < now && isUnaware(time);
 }
 
 /** How many of a fragment's characters are in a window that ends in it. The one that spends the last of the room is. */
@@ -65,9 +85,9 @@ export class Reach {
   /** What a fragment's characters cost the edit at `now`: so much `each`, and more for the first and the last. */
   costsOf(fragment: Fragment, now: number) {
     const count = (times: readonly number[]) =>
-      times.reduce((sum, time) => sum + Number(meets(fragment, time, now)), 0);
-    const unaware = count(fragment.labels);
-    const each = unaware || Number(isOnScreen(fragment, now));
+      times.reduce((sum, time) => sum + Number(meets(time, now)), 0);
+    const unaware = isMet(fragment, now) ? count(fragment.labels) : 0;
+    const each = unaware > CROWD ? Infinity : unaware || Number(isOnScreen(fragment, now));
     const [first = 0, last = 0] = unaware ? this.#spanTimesOf(fragment).map(count) : [];
     const all = each * fragment.size + SPAN_COST * (first + last);
     return { each, first: SPAN_COST * first, last: SPAN_COST * last, all };

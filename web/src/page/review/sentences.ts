@@ -23,6 +23,7 @@ export const LINE_BREAK = new RegExp(`[${BREAKS}]`);
 const POSSIBLE_END = new RegExp(`[${BREAKS}]|([${STOPS}]+)([${CLOSERS}]*)`, "g");
 const WIDE_STOP = new RegExp(`[${WIDE_STOPS}]`);
 const MAY_END = new RegExp(`[${BREAKS}${STOPS}]`);
+export const IN_ENDING = new RegExp(`[${STOPS}${CLOSERS}]`);
 const CLOSER = new RegExp(`[${CLOSERS}]`);
 const NOT_SPACE = /[^\s\u0085]/g;
 export const SPACE = /[\s\u0085]/;

@@ -19,7 +19,7 @@ import {
 } from "./review-annotations";
 import type { ShiftedLines } from "./shifted-lines";
 import type { StepSet } from "./steps";
-import { type PlainRun, SweepReading } from "./sweep-reading";
+import { FULL_TOUCHES, type PlainRun, SweepReading } from "./sweep-reading";
 import { SweepSentences } from "./sweep-sentences";
 
 /** One call judges at most this many rows, and fewer once its readings have looked at `MAX_ROWS_READ`. That is about 2 ms. */
@@ -28,8 +28,6 @@ const MAX_ROWS_READ = 100_000;
 const MAX_PIECES_PASSED = 30_000;
 /** A larger transaction may not fit a table, and each of its rows would find that out again. */
 const MAX_TRANSACTION_STEPS = 1_024;
-/** A row with so many touches may have been hit by deletes that it does not record. */
-const FULL_TOUCHES = 9;
 const NOBODY: readonly Checker[] = [];
 
 /** The runs whose `following` is above `after` and at most `until`. They need none of the text that was typed with all of them in sight. */
@@ -62,7 +60,8 @@ export interface Docket {
  * `StretchTable`, and their clashes go straight into groups. `sweep.test.ts` holds the two to the same cards.
  *
  * It leaves to `judge` the rare edits that need more than stamps: those with a claim, remade ones, and those on
- * shifted lines. It also leaves those whose surroundings do not fit a table, since `judge` can step over much text at once.
+ * shifted lines. It also leaves those whose surroundings do not fit a table or may lack deletes there, since `judge` can step over
+ * much text at once and has every delete.
  */
 export class SweepJudge {
   readonly #table = new StretchTable();

@@ -1,4 +1,4 @@
-import { type Author, StretchTable } from "../../laptop";
+import { type Author, MAX_DELETIONS, StretchTable } from "../../laptop";
 import {
   type Awareness,
   type AwarenessTable,
@@ -23,6 +23,9 @@ const MIXED = -4;
 /** In place of a cost, for a fragment that the keys of a run may pay differently for. */
 const VARIES = -1;
 
+/** A row with so many touches may have been hit by deletes that it does not record. */
+export const FULL_TOUCHES = MAX_DELETIONS + 1;
+
 /** A reading holds this many fragments on each side of its first. */
 const SIDE = 8_192;
 const MAX_SIZE = 64;
@@ -34,6 +37,8 @@ const ABSENT = 0;
 const STEADY = 1;
 const VARYING = 2;
 const EDITED = 3;
+/** For a row whose role depends on deletes that it may lack. */
+const UNKNOWN = 4;
 
 // What a row has that may end a sentence.
 const NO_END = 1;
@@ -122,7 +127,7 @@ export class SweepReading {
     this.rowsRead = 0;
   }
 
-  /** Reads around one of a run's rows. False if that does not fit the table. */
+  /** Reads around one of a run's rows. False if the table does not have all of that. */
   read(run: PlainRun, row: number, reach: number): boolean {
     this.#run = run;
     this.serial++;
@@ -131,7 +136,7 @@ export class SweepReading {
     this.#entries = this.#known?.entries ?? NO_ENTRIES;
     this.start = this.end = this.endersStart = this.endersEnd = SIDE;
     this.isCut = this.hasUnaware = false;
-    this.#addTouched(row, 1);
+    if (this.#addTouched(row, 1) === UNKNOWN) return false;
     this.ownEnd = this.end;
     return this.#readBeyond(row, 1, reach) && this.#readBeyond(row, -1, reach);
   }
@@ -285,6 +290,7 @@ export class SweepReading {
       } else {
         role = this.#addTouched(row, way);
         if (role === ABSENT) continue;
+        if (role === UNKNOWN) return this.#giveUp(Math.abs(row - origin) - skipped);
         for (let at = nearest; role !== EDITED && this.start <= at && at < this.end; at += way) {
           cost += this.#cost[at] === VARIES ? this.#costAt(at, 0) : (this.#cost[at] as number);
           isInGap &&= !this.isOnScreen(at, 0);
@@ -363,6 +369,7 @@ export class SweepReading {
     let isEdited = false;
     let isVarying = false;
     let isSteady = true;
+    let isAllPast = true;
     for (let touch = first; touch < first + touches; touch++) {
       const low = table.lowest[touch] as number;
       const time = this.#timeOfAll(touch, low, low + count - 1);
@@ -375,9 +382,11 @@ export class SweepReading {
           isEdited = true;
       } else if (isOwn(time)) isEdited = true;
       if (time & 1) isVarying = true;
+      if (time !== PAST) isAllPast = false;
       if (time !== (touch === first ? PAST : FUTURE)) isSteady = false;
     }
     if (this.#times[first] === FUTURE) return ABSENT;
+    if (touches === FULL_TOUCHES && !isAllPast) return UNKNOWN;
     if (isUniform && !isEdited && !isVarying && !isSteady) return ABSENT;
     if (isUniform) {
       const at = this.#add(row, table.offset[row] as number, table.offset[row + 1] as number, way);

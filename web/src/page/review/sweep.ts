@@ -10,7 +10,7 @@ import { Awareness } from "./awareness";
 import type { CardIndex } from "./card-index";
 import { ClashGroup } from "./clash-group";
 import { type Clash, judge } from "./clashes";
-import { EditRun, runsIn } from "./edit-run";
+import { runsIn } from "./edit-run";
 import type { Work } from "./fair-turns";
 import type { ReviewAnnotations } from "./review-annotations";
 import type { ShiftedLines } from "./shifted-lines";
@@ -144,7 +144,7 @@ export class Sweeper {
     // Each user has a turn, so one's flood holds up nobody else's cards.
     const turns = new Set(
       [...groupBy(docket.left.ranges, ({ author }) => author.user).values()].map((ranges) =>
-        this.#judgeSingly(ranges),
+        this.#judgeSingly(ranges, onFiled),
       ),
     );
     while (turns.size > 0) {
@@ -155,14 +155,13 @@ export class Sweeper {
     }
   }
 
-  *#judgeSingly(ranges: readonly IdRange[]): Work {
+  *#judgeSingly(ranges: readonly IdRange[], onFiled?: (group: ClashGroup) => void): Work {
     const judged = new StepSet();
     for (const range of ranges) {
       for (const run of runsIn(this.#replica, this.#annotations, range, judged)) {
-        for (const { own, clash } of judge(run, this.#shifted)) {
-          this.#index.file(run.author, (own[0] as IdRange).from, clash);
-          for (const each of own) judged.add(each);
-        }
+        const verdicts = judge(run, this.#shifted);
+        for (const group of this.#index.fileAll(run.author, verdicts)) onFiled?.(group);
+        for (const each of verdicts.flatMap(({ own }) => own)) judged.add(each);
         yield;
       }
     }
@@ -179,13 +178,8 @@ export class Sweeper {
         if (spans.isDelete(span)) {
           const lowest = spans.lowestDeleted(span, step, end);
           const owner = logs.at(spans.target(span)).author;
-          if (!crowded.overlaps({ author: owner, from: lowest, to: lowest + end - step }))
-            step = end;
-          for (; step < end; yield) {
-            const run = new EditRun(this.#replica, this.#annotations, author, step);
-            if (run.ownReason === "crowded") left.add({ author, from: step, to: run.nextStep });
-            step = run.nextStep;
-          }
+          if (crowded.overlaps({ author: owner, from: lowest, to: lowest + end - step }))
+            left.add({ author, from: step, to: end });
         }
         step = end;
         if (span % 1_024 === 0) yield;

@@ -84,10 +84,8 @@ export function wordingsOf(
     widened(own, sentences.concat(differences(weave, bits.map(shownBy)))),
   );
 
-  const wordings = screens.flatMap((screen, at) => {
+  const wordings = screens.map((screen, at) => {
     const shown = fragments.filter(shownBy(1 << at));
-    // This writer may be one whose delete was not recorded.
-    if (shown.some(({ stretch }) => stretch.mayLackDeletes)) return [];
     return { screen, text: textOf(shown), shows: shownBy(1 << at) };
   });
   const present = textOf(fragments.filter(shownBy(now)));
@@ -115,15 +113,17 @@ function screensOf(replica: ReadonlyReplica, card: Card): Step[] {
   // Whoever undoes what had settled a card goes back to their side of it.
   for (const { edit, claimed } of card.clashes)
     for (const { author, to } of claimed) if (author === edit.author) ends.set(author, to);
+  const lamportOf = ({ burst }: Step) => history.causalIndex.lamport(burst);
+  const byAuthor = (a: Step, b: Step) => (a.author.key < b.author.key ? -1 : 1);
   return [...ends]
     .map(([author, end]) => {
       const log = history.logs.of(author);
       const burst = log.burstOf((history.transactionOf(author, end - 1)?.to ?? end) - 1);
       return stepOf(replica, author, log.startOf(burst + 1) - 1);
     })
-    .sort((a, b) => b.burst - a.burst)
+    .sort((a, b) => lamportOf(b) - lamportOf(a) || byAuthor(a, b))
     .slice(0, MAX_WRITERS)
-    .sort((a, b) => (a.author.key < b.author.key ? -1 : 1));
+    .sort(byAuthor);
 }
 
 /** The ranges between the characters that all the versions show. */

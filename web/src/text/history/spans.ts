@@ -101,6 +101,13 @@ export class Spans {
       : this.targetStep(span) - (to - 1 - this.start(span));
   }
 
+  /** The numbers of all the characters that a delete took. */
+  deletedBy(span: number): [from: number, to: number] {
+    const [start, end] = [this.start(span), this.end(span)];
+    const lowest = this.lowestDeleted(span, start, end);
+    return [lowest, lowest + end - start];
+  }
+
   /** The step by which a delete took the character that has this number. */
   stepThatDeleted(span: number, character: number): number {
     return this.start(span) + Math.abs(character - this.targetStep(span));

@@ -1,17 +1,8 @@
 import type { Author } from "../edit/author";
 import type { AuthorLog } from "../history/author-log";
 import type { CausalIndex } from "../history/causal-index";
-import {
-  BURST,
-  DELETION,
-  type Deletion,
-  FROM,
-  MAX_DELETIONS,
-  type Nodes,
-  type Piece,
-  TO,
-  WIDTH,
-} from "./nodes";
+import type { DeleteIndex } from "./delete-index";
+import { BURST, DELETION, FROM, MAX_DELETIONS, type Nodes, type Piece, TO, WIDTH } from "./nodes";
 
 /** One step of one author. */
 export interface Step {
@@ -28,19 +19,26 @@ export interface Deed extends Step {
   readonly leadingBurst: number;
 }
 
-const NONE: readonly Deed[] = [];
+/** Some of a piece's characters, and the spans of all the deletes that hit them. */
+interface Slice {
+  readonly from: number;
+  readonly to: number;
+  readonly spans: readonly number[];
+}
+
+const NONE: readonly never[] = [];
 
 /** Text that was typed in one burst and hit by the same deletes, as it stood when it was asked for. */
 export class AttributedText {
   /** In UTF-16 units; 0 for tombstones. */
   readonly length: number;
   readonly typed: Deed;
-  /** Of each of the first few deletes, the last step that hit this stretch. */
-  readonly deleted = NONE;
+  /** Of each delete, the last step that hit this stretch. Only a walk gives more than `MAX_DELETIONS`. */
+  readonly deleted: readonly Deed[] = NONE;
   readonly #nodes: Nodes;
   readonly #log: AuthorLog;
   readonly #to: number;
-  readonly #deletion: Deletion;
+  readonly #deletes: readonly number[];
 
   /** @param last a later piece that goes on from `piece`, if the stretch reaches that far */
   constructor(
@@ -49,24 +47,28 @@ export class AttributedText {
     causalIndex: CausalIndex,
     piece: Piece,
     last = piece,
+    slice?: Slice,
   ) {
     const { logs } = nodes;
-    const from = nodes.get(piece, FROM);
+    const from = slice?.from ?? nodes.get(piece, FROM);
     this.#nodes = nodes;
     this.#log = nodes.logOf(piece);
-    this.#to = nodes.get(last, TO);
-    this.#deletion = nodes.get(piece, DELETION);
-    const isOnePiece = last === piece || this.#deletion;
+    this.#to = slice?.to ?? nodes.get(last, TO);
+    this.#deletes = slice?.spans ?? deletesOn(nodes, piece);
+    const isOnePiece = last === piece || this.#deletes.length > 0;
     this.length = isOnePiece
       ? nodes.get(piece, WIDTH)
       : this.#log.characters.unitsIn(from, this.#to);
     this.typed = deed(this.#log, from, nodes.get(piece, BURST), causalIndex);
-    for (let by = this.#deletion; by; by = nodes.earlierThan(by)) {
-      const span = nodes.spanOf(by);
-      const step = nodes.lastStepOn(by, from, this.#to);
-      const log = logs.at(logs.spans.log(span));
-      this.deleted = [deed(log, step, logs.spans.burst(span), causalIndex), ...this.deleted];
-    }
+    if (this.#deletes.length === 0) return;
+    const { spans } = logs;
+    this.deleted = this.#deletes.map((span) => {
+      const step = Math.max(
+        spans.stepThatDeleted(span, from),
+        spans.stepThatDeleted(span, this.#to - 1),
+      );
+      return deed(logs.at(spans.log(span)), step, spans.burst(span), causalIndex);
+    });
   }
 
   /** How many characters it has, even if they are deleted. */
@@ -74,19 +76,12 @@ export class AttributedText {
     return this.#to - this.typed.step;
   }
 
-  /** Whether more deletes may have hit it than `deleted` has room for. */
-  get mayLackDeletes(): boolean {
-    return this.deleted.length === MAX_DELETIONS;
-  }
-
   /** The step that typed its `index`th character, and then the steps that deleted that. */
   stepsOn(index: number): Step[] {
     const { author, step: first, burst } = this.typed;
-    const steps: Step[] = [];
-    const nodes = this.#nodes;
-    const { logs } = nodes;
-    for (let by = this.#deletion; by; by = nodes.earlierThan(by)) {
-      const span = nodes.spanOf(by);
+    const steps: Step[] = [{ author, step: first + index, burst }];
+    const { logs } = this.#nodes;
+    for (const span of this.#deletes) {
       const step = logs.spans.stepThatDeleted(span, first + index);
       steps.push({
         author: logs.at(logs.spans.log(span)).author,
@@ -94,8 +89,7 @@ export class AttributedText {
         burst: logs.spans.burst(span),
       });
     }
-    steps.push({ author, step: first + index, burst });
-    return steps.reverse();
+    return steps;
   }
 
   /** As `typed`, which is of the first character, but of the last. */
@@ -118,6 +112,40 @@ export class AttributedText {
   get text(): string {
     return this.#log.characters.text(this.typed.step, this.#to);
   }
+}
+
+function deletesOn(nodes: Nodes, piece: Piece): readonly number[] {
+  let spans: readonly number[] = NONE;
+  for (let by = nodes.get(piece, DELETION); by; by = nodes.earlierThan(by))
+    spans = [nodes.spanOf(by), ...spans];
+  return spans;
+}
+
+/** Whether more deletes may have hit a piece than it remembers. */
+export function mayLackDeletes(nodes: Nodes, piece: Piece): boolean {
+  const deletion = nodes.get(piece, DELETION);
+  return deletion !== 0 && nodes.countOf(deletion) === MAX_DELETIONS;
+}
+
+/** Cuts such pieces wherever one of all their deletes begins or ends. Each slice has its deletes in the order of their authors. */
+export function slicesOf(nodes: Nodes, index: DeleteIndex, first: Piece, last: Piece): Slice[] {
+  const { logs } = nodes;
+  const [start, end] = [nodes.get(first, FROM), nodes.get(last, TO)];
+  const deletes = index
+    .spansOn(nodes.logOf(first).index, start, end)
+    .map((span) => ({
+      span,
+      key: logs.at(logs.spans.log(span)).author.key,
+      hit: logs.spans.deletedBy(span),
+    }))
+    .sort((a, b) => (a.key === b.key ? a.span - b.span : a.key < b.key ? -1 : 1));
+  const inner = deletes.flatMap(({ hit }) => hit).filter((at) => start < at && at < end);
+  const edges = [start, ...new Set(inner)].sort((a, b) => a - b);
+  return edges.map((from, at) => ({
+    from,
+    to: edges[at + 1] ?? end,
+    spans: deletes.filter(({ hit }) => hit[0] <= from && from < hit[1]).map(({ span }) => span),
+  }));
 }
 
 export function deed(

@@ -20,8 +20,8 @@ export type Deletion = number;
 export const NONE = 0;
 
 /**
- * A piece remembers this many of the deletes that hit it. Any more tell a review nothing new, and a
- * delete is a few bytes however many pieces it hits.
+ * A piece remembers this many of the deletes that hit it. A delete is a few bytes however many pieces it hits,
+ * so all of them would have no bound. Which ones it remembers depends on their order, and `DeleteIndex` has them all.
  */
 export const MAX_DELETIONS = 8;
 

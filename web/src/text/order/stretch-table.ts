@@ -25,7 +25,7 @@ const MAX_PASSED = 200_000;
 
 /**
  * Neighbouring stretches as rows of integers, for a reader that goes over them many times. They are those that
- * `Replica.walk` gives with no horizon. The table grows each way on demand, and is good until the text next changes.
+ * `Replica.walk` gives with no horizon, except that a row has only the deletes that its pieces remember. The table grows each way on demand, and is good until the text next changes.
  *
  * A row has one *touch* for the steps that typed it, and then one for those of each delete that hit it.
  * The arrays take up to 15 MB, so one table is opened again and again.

@@ -16,6 +16,8 @@ export interface Shape extends Draft {
   readonly turns: number;
   /** One turn in so many begins with a colleague's edits. */
   readonly hearsEvery: number;
+  /** Whether each writer begins by deleting about the same characters. */
+  readonly areRivals?: boolean;
 }
 
 function screen(pacing?: Pacing): Reviewer {
@@ -65,6 +67,20 @@ export function screensOf(seed: number, shape: Shape): Record<string, Reviewer> 
     new Reviewer(`u${index}`, writing.pick([0, 400])).receive(first),
   );
   const live = screen(JUDGES_SINGLY);
+  const contested = shape.areRivals ? writing.below(first.text.length - 12) : 0;
+  for (const writer of shape.areRivals ? writers : []) {
+    const [at, length] = [Math.max(0, contested - writing.below(3)), 4 + writing.below(6)];
+    const manner = writing.pick(["cut", "replace", "delete", "backspace"]);
+    writer.seconds += 5;
+    if (manner === "cut" || manner === "replace")
+      writer.splice(at, length, manner === "cut" ? "" : "z");
+    else
+      for (let key = 1; key <= length; key++) {
+        writer.splice(manner === "delete" ? at : at + length - key, 1, "");
+        live.receive(writer).cards();
+      }
+    live.receive(writer).cards();
+  }
   for (let turn = 0; turn < shape.turns; turn++) {
     const writer = writing.pick(writers);
     const onKey = () => {
@@ -101,6 +117,7 @@ export function screensOf(seed: number, shape: Shape): Record<string, Reviewer> 
     "key by key": live,
     "in any order": inAnyOrder(JUDGES_SINGLY),
     "in any order, in groups": inAnyOrder(JUDGES_TOGETHER),
+    "in any order, in sweeps": inAnyOrder({ mostLooks: () => 1 }),
     "merged in bulk": inBulk,
     reloaded: screen().receive(...writers.toReversed()),
     "reloaded and swept": screen(SWEEPS).receive(...writers),
