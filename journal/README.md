@@ -186,6 +186,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Which waits safety forces, and which it does not](decisions/waits-that-remain.md)
 - [Waking a thread is the cost](decisions/wake-ups.md)
 - [The sign-off compares the story with what came before](decisions/warnings-before-sending.md)
+- [Where a place ends](decisions/where-a-place-ends.md)
 - [Whose upload gives way](decisions/whose-upload-gives-way.md)
 - [The wire apart from the drafts](decisions/wire-apart.md)
 - [Witnesses end the stall after a reboot](decisions/witnesses.md)
@@ -417,6 +418,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 - [A bad filter was called an outage](bugs/editor/a-bad-filter-was-called-an-outage.md)
 - [A bulk merge blamed the wrong colleague for a wipe](bugs/editor/a-bulk-merge-blamed-the-wrong-wiper.md)
+- [A card differed between screens](bugs/editor/a-card-differed-between-screens.md)
 - [A card missed the far end of a long sentence](bugs/editor/a-card-missed-the-far-end-of-a-long-sentence.md)
 - [A card named a suggestion's accepter as its writer](bugs/editor/a-card-named-the-accepter.md)
 - [A caret went to a row that was added above it](bugs/editor/a-caret-went-to-a-row-added-above.md)

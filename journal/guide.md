@@ -149,6 +149,7 @@ The [words](#words) that the entries share are at the end.
 | [Merging in a worker](decisions/merging-in-a-worker.md) | Typed arrays are the browser's one layout, and a worker merges backlogs. |
 | [Reading pages as they come](decisions/pages-as-they-come.md) | A Java laptop merges in steps and shows a crowd once, and keys pass pastes. Opening from a snapshot was not built. |
 | [A whole story in one request](decisions/a-whole-story-in-one-request.md) | Import and export as ninjs, in one transaction, and what those and a list by `wire` cost. |
+| [Where a place ends](decisions/where-a-place-ends.md) | A reach is spent character by character, and the review reads every delete, so long and crowded sentences have the same cards on every screen. |
 | [Sweeping the text](decisions/sweeping-the-text.md) | After many edits the review judges each passage's edits from one table. It is a hundred times as cheap, but misses its 30 s on the page's thread. |
 | [Search by language](decisions/search-by-language.md) | Each story is stemmed by its own language. |
 | [The first page](decisions/the-first-page.md) | Twelve stories fit on a laptop's screen. |

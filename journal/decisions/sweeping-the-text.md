@@ -85,7 +85,7 @@ The big story's 43 cards are the same as the old review's, step for step, and so
 
 - **That the cards were the same on every screen.** The test found two screens that differed by one step. A reading that stops at its reach ends with a stretch, and later edits split stretches.
   [The first design](cards.md) had feared that. It is in the old review too, and `long-sentence-cards.test.ts` now shows it. Mending it would change cards that people have checked, so it stays a known issue.
-  For that reason the test compares reviews in parts only in short stories.
+  For that reason the test compares reviews in parts only in short stories. [It was mended later](where-a-place-ends.md).
 - **That a claim covers whole transactions.** One that covered only the first part left the later parts unjudged in a round, though a sweep judged them. A round now asks about the whole transaction.
 - **That cards are about a paragraph long.** The big story grew a hundredfold around its first edits, so it has cards of 140,000 characters. Groups are now looked up by place, and hints no longer unpack a card's steps.
 - **That bursts measure how much text came later.** The fifty backlogs are nine tenths of the spans and under half of the bursts, so eras chosen by bursts left the backlogs in the old edits' tables.
