@@ -14,6 +14,7 @@ import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 class CrowdedMachineTest {
   private final UncheckedCluster cluster = new UncheckedCluster(3, 512 << 20);
   private final Node node = cluster.servers.getFirst().node;
+  private int othersWaitMillis;
 
   @Test
   void aDesksUsualKeysAreNotHeldBackOrRefusedForAWaitThatTheyDoNotCause() {
@@ -25,10 +26,19 @@ class CrowdedMachineTest {
   }
 
   @Test
-  void manyKeysAreStillMerged() {
+  void manyKeysAreStillMergedWhenTheOtherNodesAreOverloadedToo() {
+    othersWaitMillis = 600;
+
     typeForFiveSeconds(300, 80);
 
     assertThat(node.meter(Meter.OFFER_GAP_MILLIS)).isGreaterThan(500);
+  }
+
+  @Test
+  void onANodeThatAloneIsSlowTheyAreMergedForAtMostFourTimesTheWait() {
+    typeForFiveSeconds(300, 80);
+
+    assertThat(node.meter(Meter.OFFER_GAP_MILLIS)).isBetween(240L, 320L);
   }
 
   @Test
@@ -104,7 +114,8 @@ class CrowdedMachineTest {
       }
       for (int turn = 0; turn < 10; turn++) {
         cluster.pass(10);
-        node.onQueueingDelay(waitMillis);
+        cluster.servers.forEach(
+            it -> it.node.onQueueingDelay(it.node == node ? waitMillis : othersWaitMillis));
       }
     }
     return laptops;

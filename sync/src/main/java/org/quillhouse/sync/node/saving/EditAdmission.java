@@ -229,6 +229,10 @@ final class EditAdmission {
     return !holding.isEmpty();
   }
 
+  boolean hasPartsFrom(EditSender sender) {
+    return uploads.hasAnyFrom(sender);
+  }
+
   void forget(EditSender sender) {
     holding.remove(sender);
     uploads.forget(sender);
