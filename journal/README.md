@@ -87,6 +87,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Against Hocuspocus, and why we wrote our own CRDT](decisions/hocuspocus.md)
 - [Holes in the rules, and how they were closed](decisions/holes-in-the-rules.md)
 - [Writing over HTTP](decisions/http-put.md)
+- [Imported stories die young](decisions/imports-die-young.md)
 - [After a blackout a node catches up first, and opens stories afterwards](decisions/in-sync-before-opening.md)
 - [The independent check, after the last fixes](decisions/independent-check.md)
 - [A story is kept offline by opening it and closing it](decisions/keep-offline.md)

@@ -150,6 +150,7 @@ The [words](#words) that the entries share are at the end.
 | [Reading pages as they come](decisions/pages-as-they-come.md) | A Java laptop merges in steps and shows a crowd once, and keys pass pastes. Opening from a snapshot was not built. |
 | [A whole story in one request](decisions/a-whole-story-in-one-request.md) | Import and export as ninjs, in one transaction, and what those and a list by `wire` cost. |
 | [Where a place ends](decisions/where-a-place-ends.md) | A reach is spent character by character, and the review reads every delete, so long and crowded sentences have the same cards on every screen. |
+| [Imported stories die young](decisions/imports-die-young.md) | An import stalled typists because the collector copied stories that lingered. They now leave memory at once, and an import asks the homes half as often. |
 | [Sweeping the text](decisions/sweeping-the-text.md) | After many edits the review judges each passage's edits from one table. It is a hundred times as cheap, but misses its 30 s on the page's thread. |
 | [Search by language](decisions/search-by-language.md) | Each story is stemmed by its own language. |
 | [The first page](decisions/the-first-page.md) | Twelve stories fit on a laptop's screen. |

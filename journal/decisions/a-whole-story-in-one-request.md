@@ -57,7 +57,7 @@ Now an admin's imports are not weighed, and are held to the user's quarter of th
 | After | 32 | 18,000 | 3 | 610 to 625 | 12.2 to 12.5 | 11.0 to 12.0 | 107 to 193 |
 | After | 64 | 13,500 | 1 | 762 | 8.2 | 16.5 | 243 |
 
-The runs with 32 had search awake, and the others did not. We kept 16, the most that leaves the median alone. The p99 is as bad with 8, so it comes from stalls and not from the load. We did not find which.
+The runs with 32 had search awake, and the others did not. We kept 16, the most that leaves the median alone. The p99 is as bad with 8, so it comes from stalls and not from the load. They were [the collector's pauses](imports-die-young.md).
 In a profile on a busy machine a story costs each node's core about 0.9 ms, spread over six quorum reads and two saves. A thousand a second needs a request that takes many stories and shares those.
 
 ## What a desk does with them
