@@ -14,6 +14,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [What a key costs between the homes](decisions/a-key-between-homes.md)
 - [A key cancels a PUT that it overtakes](decisions/a-key-cancels-a-put.md)
 - [A key's garbage, and guests that leave](decisions/a-keys-garbage-and-guests.md)
+- [A connection that has ended excuses nothing](decisions/a-kill-traced.md)
 - [A customer's known place always wins](decisions/a-known-place-always-wins.md)
 - [A press takes the letter that its user saw](decisions/a-press-takes-what-was-seen.md)
 - [A restore is a merge](decisions/a-restore-is-a-merge.md)

@@ -118,6 +118,7 @@ The [words](#words) that the entries share are at the end.
 | [Shedding by story](decisions/shedding-by-story.md) | Only a standing queue is shed. A bound on each turn made a full node collapse. |
 | [Right of way](decisions/right-of-way.md) | Overloaded nodes let a hold or a kill pass the typing. A lone one took 0.4 to 1.1 s; one a second still misses. |
 | [Rehearsing a failure](decisions/rehearsing-a-failure.md) | What happens in the 200 ms after a kill, a stall of the generator among it. No gain is shown yet. |
+| [A kill, traced](decisions/a-kill-traced.md) | A Java laptop took the end of its socket for a download, and held keys for 0.6 s. Collections and noticing still cost more than 25 ms. |
 | [Laptops' sockets](decisions/laptops-sockets.md) | They have threads of their own, and a turn crosses to them once. |
 | [A crowd's nodes](decisions/crowd-nodes.md) | A crowd gets one node for every 110 laptops. Links still grow with the cluster. |
 | [Five desks](decisions/five-desks.md) | One generator drives any number of desks, on any release's nodes. |

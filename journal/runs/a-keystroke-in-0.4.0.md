@@ -96,7 +96,7 @@ The two alternated three times on the quiet machine, under the newer build's loa
 | A rack is killed | 184, 376, 480 | 342, 496, 589 |
 | It returns | 124, 188, 115 | 92, 87, 214 |
 
-Garbage fell by 44%, and CPU by only 4%. A node's kill is within 0.3.0's range. **A rack's kill was worse in every pair**, by 110 to 160 ms.
+Garbage fell by 44%, and CPU by only 4%. A node's kill is within 0.3.0's range. **A rack's kill was worse in every pair**, by 110 to 160 ms. A later trace found [a fault in the laptops](../decisions/a-kill-traced.md), which both sides of each pair had.
 
 In a later turn, `bench catch-up --cores-per-node 1 --scale 0.5 --warm-up 5 --stories 6000 --faults blackout` took 2.8, 3.2 and 3.5 s on c6f06538, and 2.2, 2.9 and 2.7 s on da3752bc, by the same measure. **The target of 1.5 s is missed**, and the host withheld less time from the newer build in each pair.
 `bench reconnect` was in that turn too, but we allowed it only 62 s, and it gave no figures on either build.
