@@ -89,3 +89,12 @@ The loads and the rounds were as before, with seeds 5330 to 5341, but the rack l
 
 [Catching up before opening](../decisions/in-sync-before-opening.md) should have had a usual node in sync after 2 s. These took 2.0 to 5.4 s, as before, and the empty one 7.2. So the simulator's gain did not show, and the better times may be the machines'.
 In the first load the last copies were all 347 of the hot story. That story's own catching up, with 150 typists' backlogs, is the time to cut next.
+
+## The last questions of the round
+
+4. Where does a key's time go under ten desks, on each machine, and why are the slowest keys slow? [The table](where-the-time-goes.md) answers that.
+5. Do laptops that leave a slow node mend the p99, and is this release quicker than 0.3.0 on the same machines?
+6. At what load does the cluster give way, and how?
+7. Does the fault run pass in one piece at full size?
+
+All need the same 30 nodes and 12 load machines.

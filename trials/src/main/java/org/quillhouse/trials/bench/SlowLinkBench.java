@@ -129,7 +129,9 @@ public final class SlowLinkBench extends ClusterBenchmark {
     up = proxy.payloadUp() - up;
     down = proxy.payloadDown() - down;
     RunRecording recording =
-        benchLaptop.ask(() -> benchLaptop.export(nanos -> (nanos - fromNanos) / 1000)).join();
+        benchLaptop
+            .ask(() -> benchLaptop.export(nanos -> (nanos - fromNanos) / 1000, List.of()))
+            .join();
     var latencies =
         new RunLatencies(
             List.of(recording), 0, 60 * MINUTES, HardwareBaseline.of(List.of()), List.of());

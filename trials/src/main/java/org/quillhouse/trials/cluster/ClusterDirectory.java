@@ -111,6 +111,10 @@ public class ClusterDirectory implements AutoCloseable {
     return nodes.stream().map(Node::url).toList();
   }
 
+  public final List<String> names() {
+    return nodes().stream().map(Node::name).toList();
+  }
+
   public final String adminToken() {
     return adminToken;
   }

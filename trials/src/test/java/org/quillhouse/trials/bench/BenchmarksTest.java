@@ -145,13 +145,27 @@ final class BenchmarksTest {
   @Test
   void aKeyIsTimedFromWhenItWasDueToTheLastWatcherInAnyPart() {
     var ana = new RunRecording.Writer("hot", "ana");
-    var typed = new RunRecording.Typed(ana, true, at(1_000), at(1_400), at(1_500), new long[0]);
+    var typed =
+        new RunRecording.Typed(
+            ana, true, at(1_000), at(1_400), at(1_500), new int[] {0}, new long[0]);
     var near =
         new RunRecording(
-            List.of(typed), List.of(new RunRecording.Seen(ana, at(1_600))), List.of(), 0, 0, 0, 0);
+            List.of(typed),
+            List.of(new RunRecording.Seen(ana, at(1_600), new int[] {0})),
+            List.of(),
+            0,
+            0,
+            0,
+            0);
     var far =
         new RunRecording(
-            List.of(), List.of(new RunRecording.Seen(ana, at(1_900))), List.of(), 0, 0, 0, 0);
+            List.of(),
+            List.of(new RunRecording.Seen(ana, at(1_900), new int[] {1})),
+            List.of(),
+            0,
+            0,
+            0,
+            0);
 
     var latencies =
         new RunLatencies(List.of(near, far), 0, 1, HardwareBaseline.of(List.of()), List.of())

@@ -177,6 +177,10 @@ public final class LightLaptop {
     throw new IllegalStateException(story.id() + " is closed");
   }
 
+  @Nullable String node() {
+    return connection == null ? null : connection.node();
+  }
+
   private final class Links implements Failover.Owner {
     @Override
     public void onConnection(@Nullable NodeConnection next) {

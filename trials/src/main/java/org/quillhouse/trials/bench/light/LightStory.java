@@ -131,13 +131,14 @@ public final class LightStory {
   /// @param isTimed false for what was typed before the story was opened here
   void apply(List<SharedStory.Step> steps, boolean isTimed) {
     long nowNanos = System.nanoTime();
+    String node = laptop.node();
     for (SharedStory.Step step : steps) {
       int had = tally.add(step);
       if (had < step.to()) {
         listener.accept(step.edit());
       }
       if (had < step.to() && isTimed) {
-        step.writer().arrivals().onArrival(had, step.to(), nowNanos);
+        step.writer().arrivals().onArrival(had, step.to(), nowNanos, node);
       }
       if (had < step.to() && caret != null) {
         caret.onArrival(step.edit());

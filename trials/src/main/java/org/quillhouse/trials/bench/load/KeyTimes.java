@@ -1,7 +1,9 @@
 package org.quillhouse.trials.bench.load;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.bench.light.ArrivalLog;
 
 /// When something happened to each of one author's keys, by this machine's `System.nanoTime`. For
@@ -11,6 +13,7 @@ final class KeyTimes implements ArrivalLog {
   static final long NEVER = 0;
 
   private long[] nanos = new long[16];
+  private @Nullable String[] nodes = new String[0];
   private int size;
 
   int size() {
@@ -22,11 +25,15 @@ final class KeyTimes implements ArrivalLog {
   }
 
   @Override
-  public void onArrival(int from, int to, long atNanos) {
+  public void onArrival(int from, int to, long atNanos, @Nullable String node) {
     set(from, to, atNanos);
+    if (to > nodes.length) {
+      nodes = Arrays.copyOf(nodes, nanos.length);
+    }
+    Arrays.fill(nodes, from, to, node);
   }
 
-  void set(int from, int to, long atNanos) {
+  private void set(int from, int to, long atNanos) {
     if (to > nanos.length) {
       nanos = Arrays.copyOf(nanos, 2 * to);
     }
@@ -37,6 +44,13 @@ final class KeyTimes implements ArrivalLog {
   long[] export(LongUnaryOperator toSharedMicros) {
     return Arrays.stream(nanos, 0, size)
         .map(at -> at == NEVER ? NEVER : toSharedMicros.applyAsLong(at))
+        .toArray();
+  }
+
+  /// For each key that arrived, its node's place in `names`, or -1.
+  int[] exportNodes(List<String> names) {
+    return Arrays.stream(nodes, 0, size)
+        .mapToInt(node -> node == null ? -1 : names.indexOf(node))
         .toArray();
   }
 }

@@ -1,6 +1,7 @@
 package org.quillhouse.trials.bench.load;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -79,9 +80,9 @@ final class LightBenchLaptop extends BenchLaptop {
   }
 
   @Override
-  public RunRecording export(LongUnaryOperator toSharedMicros) {
+  public RunRecording export(LongUnaryOperator toSharedMicros, List<String> nodes) {
     laptop().stories().forEach(copy -> digests.put(copy.id(), copy.digest()));
-    return super.export(toSharedMicros);
+    return super.export(toSharedMicros, nodes);
   }
 
   @Override

@@ -111,7 +111,9 @@ public final class RealBenchLaptop extends BenchLaptop {
     @Override
     public void onApplied(Edit edit) {
       if (live) {
-        arrivals.apply(edit.author()).onArrival(edit.number(), edit.end(), System.nanoTime());
+        arrivals
+            .apply(edit.author())
+            .onArrival(edit.number(), edit.end(), System.nanoTime(), node());
       }
     }
 
@@ -122,7 +124,9 @@ public final class RealBenchLaptop extends BenchLaptop {
           .counts()
           .forEach((author, count) -> {
             if (live && count > before.count(author)) {
-              arrivals.apply(author).onArrival(before.count(author), count, System.nanoTime());
+              arrivals
+                  .apply(author)
+                  .onArrival(before.count(author), count, System.nanoTime(), node());
             }
           });
     }

@@ -18,17 +18,29 @@ public record RunRecording(
   /// One laptop in one story.
   public record Writer(String story, String user) {}
 
+  /// @param savedOn the node that the laptop was on, by its place in the cluster, or -1
   /// @param refusals each time that the laptop was refused, or told its user of a delay
   public record Typed(
-      Writer writer, boolean hot, long[] due, long[] pressed, long[] saved, long[] refusals) {}
+      Writer writer,
+      boolean hot,
+      long[] due,
+      long[] pressed,
+      long[] saved,
+      int[] savedOn,
+      long[] refusals) {}
 
-  public record Seen(Writer writer, long[] last) {
+  /// @param lastOn the node that the last watcher was on
+  public record Seen(Writer writer, long[] last, int[] lastOn) {
     Seen later(Seen other) {
       long[] merged = Arrays.copyOf(last, Math.max(last.length, other.last.length));
+      int[] nodes = Arrays.copyOf(lastOn, merged.length);
       for (int key = 0; key < other.last.length; key++) {
-        merged[key] = Math.max(merged[key], other.last[key]);
+        if (other.last[key] > merged[key]) {
+          merged[key] = other.last[key];
+          nodes[key] = other.lastOn[key];
+        }
       }
-      return new Seen(writer, merged);
+      return new Seen(writer, merged, nodes);
     }
   }
 

@@ -18,7 +18,7 @@ public final class SeenTimes {
 
   Function<Author, ArrivalLog> of(String story) {
     Map<String, KeyTimes> byUser = byStoryAndUser.computeIfAbsent(story, _ -> new HashMap<>());
-    ArrivalLog outside = (_, _, atNanos) -> lastOutsideEditNanos = atNanos;
+    ArrivalLog outside = (_, _, atNanos, _) -> lastOutsideEditNanos = atNanos;
     return author ->
         author.user().startsWith(BenchLaptop.USER)
             ? byUser.computeIfAbsent(author.user(), _ -> new KeyTimes())
@@ -30,14 +30,15 @@ public final class SeenTimes {
     return lastOutsideEditNanos;
   }
 
-  List<RunRecording.Seen> export(LongUnaryOperator toSharedMicros) {
+  List<RunRecording.Seen> export(LongUnaryOperator toSharedMicros, List<String> nodes) {
     return byStoryAndUser.entrySet().stream()
         .flatMap(story ->
             story.getValue().entrySet().stream()
                 .map(user ->
                     new RunRecording.Seen(
                         new RunRecording.Writer(story.getKey(), user.getKey()),
-                        user.getValue().export(toSharedMicros))))
+                        user.getValue().export(toSharedMicros),
+                        user.getValue().exportNodes(nodes))))
         .toList();
   }
 }

@@ -15,7 +15,7 @@ final class Watcher {
 
   Watcher(LightLaptop laptop, String id, SharedReplica replica) {
     this.replica = replica;
-    opened = laptop.open(id, replica.storedCopy(), _ -> (_, _, _) -> {});
+    opened = laptop.open(id, replica.storedCopy(), _ -> (_, _, _, _) -> {});
     story = laptop.stories().stream().filter(it -> it.id().equals(id)).findAny().orElseThrow();
     story.listen(edit -> {
       replica.add(edit);

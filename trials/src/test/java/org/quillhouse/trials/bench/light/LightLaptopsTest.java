@@ -36,7 +36,7 @@ final class LightLaptopsTest {
   private static final Author ANA = new Author("ana", 1);
   private static final String WORDS = "Not guilty";
 
-  private final SharedStory story = new SharedStory("verdict", _ -> (_, _, _) -> {});
+  private final SharedStory story = new SharedStory("verdict", _ -> (_, _, _, _) -> {});
   private final StepTally reader = new StepTally(story, StoredCopy.NONE.digest());
   private final Replica typist = new Replica();
 
@@ -127,7 +127,7 @@ final class LightLaptopsTest {
           CompletableFuture.supplyAsync(
                   () ->
                       new LightLaptop("ana", options, loop, this, new SplittableRandom(1), this)
-                          .open("lite", StoredCopy.NONE, _ -> (_, _, _) -> {}),
+                          .open("lite", StoredCopy.NONE, _ -> (_, _, _, _) -> {}),
                   loop)
               .join()
               .join();
