@@ -34,8 +34,12 @@ function threads() {
 async function metrics() {
   try {
     const text = await (await fetch(url, { signal: AbortSignal.timeout(4000) })).text();
-    const lines = text.split("\n").filter((line) => /^(quillhouse_(?!quota)|jvm_gc_pause)/.test(line));
-    return Object.fromEntries(lines.map((line) => line.split(/ (?=\S+$)/)).map(([k, v]) => [k, Number(v)]));
+    const lines = text
+      .split("\n")
+      .filter((line) => /^(quillhouse_(?!quota)|jvm_gc_pause)/.test(line));
+    return Object.fromEntries(
+      lines.map((line) => line.split(/ (?=\S+$)/)).map(([k, v]) => [k, Number(v)]),
+    );
   } catch {
     return undefined; // The node is down.
   }

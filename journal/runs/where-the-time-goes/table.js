@@ -3,7 +3,10 @@
 import { readFileSync } from "node:fs";
 
 const [from, seconds, result, ...files] = process.argv.slice(2);
-const lines = (file) => readFileSync(file, "utf8").split("\n").filter((line) => /^\{.*\}$/.test(line));
+const lines = (file) =>
+  readFileSync(file, "utf8")
+    .split("\n")
+    .filter((line) => /^\{.*\}$/.test(line));
 const sum = (values) => values.reduce((a, b) => a + b, 0);
 const details = JSON.parse(lines(result)[0]).details[0];
 const waits = details["desks: waits by node"];
@@ -34,9 +37,14 @@ function measure(file, i) {
     sum(
       Object.keys(last.threads)
         .filter((name) => pattern.test(name))
-        .map((name) => Math.max(0, last.threads[name][column] - (first.threads[name]?.[column] ?? 0))),
-    ) / 1e7 / time;
-  const packets = (it) => sum(it.network.filter((l) => /cluster0/.test(l)).map((l) => Number(l.trim().split(/\s+/)[10])));
+        .map((name) =>
+          Math.max(0, last.threads[name][column] - (first.threads[name]?.[column] ?? 0)),
+        ),
+    ) /
+    1e7 /
+    time;
+  const packets = (it) =>
+    sum(it.network.filter((l) => /cluster0/.test(l)).map((l) => Number(l.trim().split(/\s+/)[10])));
   const step = (label, histogram) => ({
     [`${label} p50, ms`]: quantile(grown, names, histogram, 0.5),
     [`${label} p99, ms`]: quantile(grown, names, histogram, 0.99),
@@ -73,17 +81,25 @@ function measure(file, i) {
     "compilers, % of a core": threads(/^java C[12] Comp/),
     "other programs and the kernel's threads, % of a core": threads(/^other /),
     "commit under way, %": (100 * grown("quillhouse_disk_write_seconds_sum")) / time,
-    "paused by the collector, %": (100 * sum(names.filter((n) => n.startsWith("jvm_gc_pause_seconds_sum")).map(grown))) / time,
+    "paused by the collector, %":
+      (100 * sum(names.filter((n) => n.startsWith("jvm_gc_pause_seconds_sum")).map(grown))) / time,
   };
 }
 
 const nodes = files.map(measure);
 const show = (value) => (value >= 10 ? Math.round(value).toLocaleString("en") : value.toFixed(1));
-const slowest = nodes.map((_, i) => i).sort((a, b) => waits[b].slowestSaves - waits[a].slowestSaves).slice(0, 3);
-console.log(`| | Half | 90% | Last | ${slowest.map((i) => waits[i].node).join(" | ")} |\n| --- |${" --: |".repeat(6)}`);
+const slowest = nodes
+  .map((_, i) => i)
+  .sort((a, b) => waits[b].slowestSaves - waits[a].slowestSaves)
+  .slice(0, 3);
+console.log(
+  `| | Half | 90% | Last | ${slowest.map((i) => waits[i].node).join(" | ")} |\n| --- |${" --: |".repeat(6)}`,
+);
 for (const name of Object.keys(nodes[0])) {
   const sorted = nodes.map((node) => node[name]).sort((a, b) => a - b);
   const ranks = [0.5, 0.9, 1].map((share) => sorted[Math.ceil(share * sorted.length) - 1]);
-  console.log(`| ${name} | ${[...ranks, ...slowest.map((i) => nodes[i][name])].map(show).join(" | ")} |`);
+  console.log(
+    `| ${name} | ${[...ranks, ...slowest.map((i) => nodes[i][name])].map(show).join(" | ")} |`,
+  );
 }
 if (process.env.EACH) console.log(JSON.stringify(nodes));

@@ -2,7 +2,6 @@ package org.quillhouse.trials.bench.load;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.quillhouse.trials.bench.load.RunLatencies.Key;
 import org.quillhouse.trials.bench.load.RunLatencies.Latencies;
 
 /// One node's part in a run's waits, which tells a slow machine from a slow design. Times are in
@@ -24,7 +23,7 @@ public record NodeWaits(
     Latencies all = run.of(_ -> true);
     double savedMicros = 1000 * all.saved().p99();
     double seenMicros = 1000 * all.seen().p99();
-    List<Key> slow =
+    List<RunLatencies.Key> slow =
         run.keys().stream()
             .filter(key -> key.second() >= 0)
             .filter(key -> key.savedMicros() > savedMicros || key.seenMicros() > seenMicros)
