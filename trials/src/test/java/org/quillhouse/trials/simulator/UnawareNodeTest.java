@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.protocol.ClusterRequest;
@@ -42,6 +43,28 @@ class UnawareNodeTest {
     assertThat(server.node.meter(Meter.UNSAVED_BYTES)).isZero();
     heal.run();
     assertThat(cluster.millisUntil(() -> story.unsaved() == 0)).isLessThan(4_000);
+  }
+
+  /// No claim counts until its maker has the node's start on disk, and by then the two share no
+  /// shard.
+  @Test
+  void aNodeThatLosesItsShardsAsItStartsStillGetsNews() {
+    var four = new UncheckedCluster(4, 64 << 20);
+    four.servers.forEach(it -> it.stallWritesFor(1_000));
+    Server emptied = four.wipe(four.servers.getLast());
+    four.pass(500);
+    for (ShardStatus shard : emptied.node.shards()) {
+      if (shard.placement().hasHome("n3")) {
+        four.servers.forEach(it -> it.node.learn(shard.placement().replace("n3", "n0")));
+      }
+    }
+    four.pass(5_000);
+    OpenStory story = four.laptop("ana", emptied, true).open("s");
+
+    story.insert(0, "verdict");
+    four.pass(1_000);
+
+    assertThat(story.unsaved()).isZero();
   }
 
   /// Time in which a node was paused counts, and answers that lay in its sockets are old.

@@ -2,7 +2,9 @@ package org.quillhouse.sync.node.cluster;
 
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Founding;
@@ -30,6 +32,7 @@ public final class ShardTable {
   private final List<Shard> shards = new ArrayList<>();
   private final List<Shard> own = new ArrayList<>();
   private final List<Shard> catchingUp = new ArrayList<>();
+  private final Set<String> partners = new HashSet<>();
   private final DiskHistory diskHistory;
 
   /// Whether the node is known to have run on another disk, so that it is no fresh founder.
@@ -112,6 +115,12 @@ public final class ShardTable {
     return catchingUp;
   }
 
+  /// Whether `node` was among the [Shard#partners] of any of [#own]. Most peers are not, and a node
+  /// that has just started is too slow to ask that of every shard for every peer.
+  boolean isPartner(String node) {
+    return partners.contains(node);
+  }
+
   /// The other homes of every shard in which `home` may take this node for a source.
   List<String> homesBeside(String home) {
     return shards.stream()
@@ -124,10 +133,12 @@ public final class ShardTable {
   public void tick() {
     own.clear();
     catchingUp.clear();
+    partners.clear();
     for (Shard shard : shards) {
       shard.tick();
       if (shard.isHome()) {
         own.add(shard);
+        partners.addAll(shard.partners());
         if (!shard.isInSync()) {
           catchingUp.add(shard);
         }
