@@ -2,14 +2,19 @@ package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
+import org.quillhouse.sync.node.env.JointStart;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.protocol.ClusterRequest;
 import org.quillhouse.sync.protocol.ReplicationReply;
@@ -203,6 +208,83 @@ class BlackoutCostTest {
     cluster.millisUntil(() -> isAnyInSync(emptied));
 
     assertThat(coversAskedFor).isZero();
+  }
+
+  @Test
+  void theShedderOfAColdNodeKeepsNoSavedKeyFromItsReaders() {
+    OpenStory typist = cluster.laptop("ana", homesOf("s").getFirst(), true).open("s");
+    OpenStory reader = cluster.laptop("ben", guestsOf("s").getFirst(), true).open("s");
+    cluster.diskMillis = 100;
+    reboot(cluster.servers);
+    overloadUntil(() -> cluster.servers.stream().allMatch(BlackoutCostTest::isAnyInSync));
+    cluster.diskMillis = 2;
+    overloadUntil(() -> cluster.servers.stream().allMatch(BlackoutCostTest::shedsAllItCan));
+    overloadUntil(() -> typist.isLive() && reader.isLive());
+
+    OpenStory second = cluster.laptop("cy", homesOf("s").getFirst(), true).open("s");
+    typist.insert(0, "x");
+    cluster.millisUntil(() -> reader.replica().length() == 1);
+    second.insert(0, "y");
+
+    assertThat(cluster.millisUntil(() -> reader.replica().length() == 2)).isLessThan(250);
+  }
+
+  /// A refused laptop would leave the shedder's whole gap before it offered its keys again.
+  @Test
+  void aHomeThatIsTheLastToCatchUpKeepsKeysUntilItHas() {
+    List<Server> homes = homesOf("s");
+    UncheckedCluster.Laptop laptop = cluster.laptop("ana", homes.getFirst(), true);
+    OpenStory story = laptop.open("s");
+    story.insert(0, "x");
+    cluster.pass(1_000);
+    cluster.diskMillis = 100;
+    reboot(cluster.servers);
+    cluster.wipe(homesOf("s").getFirst());
+    story.insert(0, "y");
+
+    overloadUntil(() -> story.unsaved() == 0);
+
+    assertThat(laptop.refusals).isEmpty();
+  }
+
+  /// Garbage stands for work, since it is the same on any machine.
+  @Test
+  void aNodeOfThirtyWaitsToCatchUpAtNoMoreCostThanItsOwnShardsNeed() {
+    var large = new UncheckedCluster(30, 512 << 20, 1, new Shards(1024));
+    large.diskMillis = 50;
+    large.delayBetweenServers(50);
+    for (Server server : List.copyOf(large.servers)) {
+      server.disk.markedAsRebooted();
+      large.restart(server);
+    }
+    large.millisUntil(() -> large.servers.stream().allMatch(it -> it.node.isReady()));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    large.pass(1_000);
+
+    long bytesANode = (threads.getCurrentThreadAllocatedBytes() - before) / 30;
+    assertThat(large.servers).allMatch(BlackoutCostTest::isAnyInSync);
+    assertThat(bytesANode).isLessThan(7_000_000);
+  }
+
+  private List<Server> homesOf(String story) {
+    return cluster.servers.stream().filter(it -> it.isHomeOf(story)).toList();
+  }
+
+  private List<Server> guestsOf(String story) {
+    return cluster.servers.stream().filter(it -> !it.isHomeOf(story)).toList();
+  }
+
+  private void overloadUntil(BooleanSupplier isDone) {
+    for (int millis = 0; !isDone.getAsBoolean(); millis += 100) {
+      assertThat(millis).isLessThan(JointStart.LONGEST_MILLIS);
+      overload(cluster.servers.stream().filter(it -> it.node.isReady()).toList());
+    }
+  }
+
+  private static boolean shedsAllItCan(Server server) {
+    return server.node.meter(Meter.OFFER_GAP_MILLIS) == 1_500;
   }
 
   private void overload(List<Server> servers) {

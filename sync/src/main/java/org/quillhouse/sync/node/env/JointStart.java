@@ -49,8 +49,13 @@ public final class JointStart {
 
   /// @param isRejoining whether the node is catching up with homes that answer, and all its peers
   ///   have just started too
-  public void tick(BooleanSupplier isRejoining) {
+  /// @param hasMetAnotherRack whether one of those is in another rack
+  public void tick(BooleanSupplier isRejoining, BooleanSupplier hasMetAnotherRack) {
     isHolding = clock.nowMillis() - startedMillis < HOLD_MILLIS && isRejoining.getAsBoolean();
+    if (isHolding && !held.isEmpty() && hasMetAnotherRack.getAsBoolean()) {
+      // The stories that would show it are not loaded yet.
+      onTwoHomesCatchingUp();
+    }
     while (!isHolding && !held.isEmpty()) {
       held.remove().run();
     }
@@ -62,6 +67,11 @@ public final class JointStart {
 
   public boolean wasSeen() {
     return untilMillis != Long.MIN_VALUE;
+  }
+
+  /// Whether one was seen, and the node's code is still cold from it.
+  public boolean isRecent() {
+    return wasSeen() && clock.nowMillis() - startedMillis < LONGEST_MILLIS;
   }
 
   public boolean isUnderWay() {

@@ -258,7 +258,21 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       return false;
     }
     // Most offers on a watch are never read, so Standbys asks for those that are.
-    return role == Role.STANDBY || access.mayTakeEdits();
+    return role == Role.STANDBY || (access.mayTakeEdits() && !awaitsCopy());
+  }
+
+  /// A home that is copying a story refuses keys. After a blackout it is only a moment behind the
+  /// others, and a laptop would take longer to offer them again, or to move.
+  private boolean awaitsCopy() {
+    ServedStory story = story();
+    if (!hasOffered
+        || story == null
+        || !story.sync().isCopying()
+        || !context.jointStart().isUnderWay()) {
+      return false;
+    }
+    story.resumeSoon(this);
+    return true;
   }
 
   /// See [SubscriptionAccess#awaitsItsBeginning].

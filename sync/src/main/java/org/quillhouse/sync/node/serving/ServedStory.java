@@ -42,7 +42,7 @@ public final class ServedStory {
   private final NodeContext context;
   private final Quotas quotas;
   private final Set<SubscriptionAccess> checked = new LinkedHashSet<>(0);
-  private final Set<LaptopSubscriber> awaitingAccess = new LinkedHashSet<>(0);
+  private final Set<LaptopSubscriber> toResume = new LinkedHashSet<>(0);
   private final SequencedMap<SubscriptionAccess, Runnable> onFirstEdit = new LinkedHashMap<>(0);
   private final CoalescingTimer resuming;
   private final Peers peers;
@@ -102,21 +102,22 @@ public final class ServedStory {
 
   /// A home that is in sync has reported, after sending any records that it has.
   public void onHomeReported() {
-    if (!awaitingAccess.isEmpty()) {
+    if (!toResume.isEmpty()) {
       resuming.runSoon();
     }
   }
 
-  /// The laptop's edits wait until two homes have reported, or have answered a later ping.
-  void awaitAccess(LaptopSubscriber laptop) {
-    awaitingAccess.add(laptop);
+  /// The laptop's edits are waiting, as they do until two homes have reported or have answered a
+  /// later ping.
+  void resumeSoon(LaptopSubscriber laptop) {
+    toResume.add(laptop);
     loaded.residency().useFor(AccessRecord.LEASE_MILLIS);
     resuming.runWithin(LOOK_AGAIN_MILLIS);
   }
 
   private void resumeLaptops() {
-    var laptops = List.copyOf(awaitingAccess);
-    awaitingAccess.clear();
+    var laptops = List.copyOf(toResume);
+    toResume.clear();
     laptops.forEach(LaptopSubscriber::resume);
   }
 

@@ -98,7 +98,7 @@ final class SubscriptionAccess {
   boolean mayTakeEdits() {
     if (neededAsOfMillis != NOTHING) {
       if (!story.upstreams().knowsAccessAsOf(neededAsOfMillis)) {
-        story.awaitAccess(laptop);
+        story.resumeSoon(laptop);
         return false;
       }
       neededAsOfMillis = NOTHING;
