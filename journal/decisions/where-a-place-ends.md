@@ -34,9 +34,12 @@ The search now judges all that a new edit's author had not seen, if even its lon
 
 **Checks.** A check lists steps, and its format is unchanged. A clash with a step that the check did not list is open, so a card that has grown fails closed with no new code.
 
+**Checks of parts.** A card is only as closed as its least checked pair: it stays open while two of its steps are unaware of each other and no one checker has listed both (`separate-checks.ts`).
+One check of the card closes it. Judging every checked clash again with the longer reach was the other way, but a check then makes a crowd's review many times as dear.
+
 ## The options
 
-Only the chosen one was built.
+None of these was built.
 
 | Option | Why not |
 | --- | --- |
@@ -96,9 +99,12 @@ The old review failed four of its first six shapes on their few seeds, and the t
   and that key's search stops at its own sentence's end. No rule without context works, since "d. Votes" and a true "J. Smith" read the same. Hence rule 5, and a scripted test that fails without it.
 - **That context is cheap.** A writer with an empty screen has no word before the window, and the sweep read the whole story to find one. The cuts' test ran for over 100 s.
 - **That the oracle's first two failures were the rule's.** It had applied half a transaction, which a page never does.
+- **That it was enough for a card to have every step.** A status belonged to each clash, and a clash with a cut window lists only what is near. A second reader had nine people cut "not" and nine cut "never", and two editors each check one half:
+  the merged sentence had no open card. Rule 4 had made that possible in a short sentence, and in a long one 0.3.0 has it too. The oracle could not see it, since all screens agreed. Hence the rule for checks of parts, and `separate-checks.test.ts`.
 - **That the oracle would find the rest.** It passed before anybody thought of nine rivals. Those came from asking what else depends on the order, and then 6 of 150 stories differed.
 
 ## What is left
 
 The shorter reach is still tried first. So in a sentence of over 512 characters, two pairs of changes that are far apart can get two cards, the same two on every screen.
+That takes over 1,024 characters with no change between them. Different people can then check one each, and nothing asks for a check of both.
 With over 512 unseen authors at once, the index of who had seen what counts more as unseen, from a point that depends on the order. That can only add clashes, and no test has looked for a difference there.

@@ -11,6 +11,7 @@ import {
   type ReviewAnnotations,
   statusBy,
 } from "./review-annotations";
+import { statusOfWhole } from "./separate-checks";
 import { joined, StepSet } from "./steps";
 
 /** In the order of the page. */
@@ -42,8 +43,27 @@ export class CardIndex {
     this.#annotations = annotations;
     this.hints = new CutHints(replica);
     this.sets = SECTIONS_IN_ORDER.flatMap((section) =>
-      CARD_STATUSES.map((status) => new CardSet(replica, section, status)),
+      CARD_STATUSES.map(
+        (status) =>
+          new CardSet(replica, section, status, (card) =>
+            statusOfWhole(replica, annotations, card),
+          ),
+      ),
     );
+  }
+
+  /** Those that have a status, in the order of the text. `among` picks from each set that may have some. */
+  cardsOf(
+    section: Section,
+    status: CardStatus,
+    among = (set: CardSet): readonly Card[] => set.cards,
+  ): Card[] {
+    const [own = [], ...reopened] = CARD_STATUSES.slice(CARD_STATUSES.indexOf(status)).map(
+      (filedAs) => among(this.setOf(section, filedAs)).filter((card) => card.status === status),
+    );
+    if (reopened.every(({ length }) => length === 0)) return own;
+    const isBefore = (a: Card, b: Card) => Number(this.#replica.precedes(a.first, b.first));
+    return own.concat(...reopened).sort((a, b) => isBefore(b, a) - isBefore(a, b));
   }
 
   setOf(section: Section | undefined, status: CardStatus): CardSet {
@@ -163,6 +183,9 @@ export class CardIndex {
   *applyChecks(): Work {
     const checked = this.#checked;
     if (checked.isEmpty) return;
+    for (const { cards, status } of this.sets)
+      for (const card of status === "unchecked" ? [] : cards)
+        if (card.onChecked()) this.#changed.add(card);
     for (const author of new Set(checked.ranges.map(({ author }) => author))) {
       for (const { clash, set } of this.#filed.get(author)?.values() ?? []) {
         if (this.#statusOf(clash) !== set.status) this.file(author, clash.step, clash);
@@ -182,7 +205,7 @@ export class CardIndex {
   /** Brings the cards and their hints up to date with all that has been filed. */
   *settle(): Work {
     for (const thinned of drain(this.#thinned)) {
-      const set = this.setOf(thinned.section, thinned.status);
+      const set = this.setOf(thinned.section, thinned.filedAs);
       // Another card may have taken it in since. There is no pause here, or a card would blink.
       for (const card of set.overlapping(thinned))
         for (const clash of set.dissolve(card)) this.#changed.add(set.add(clash));
@@ -210,7 +233,10 @@ export class CardIndex {
 
   #covers(wide: Clash, narrow: Clash): boolean {
     const replica = this.#replica;
-    return !replica.precedes(narrow.first, wide.first) && !replica.precedes(wide.last, narrow.last);
+    if (replica.precedes(narrow.first, wide.first) || replica.precedes(wide.last, narrow.last))
+      return false;
+    const listed = StepSet.of(wide.own.concat(wide.others));
+    return narrow.own.concat(narrow.others).every((range) => listed.has(range));
   }
 }
 

@@ -36,6 +36,7 @@ const HEADINGS: Record<CardStatus, { title: string; noun: string; remark: string
   },
 };
 
+const CHECKED_APART = "These changes were checked separately, so they need a check together.";
 const KEPT_UNCHECKED =
   "Somebody has kept another wording, so no earlier check counts. Read it as it is now.";
 
@@ -91,10 +92,13 @@ export class CardList {
     const steps = annotations.withRivals(card.steps);
     this.#shown = { steps, summary, styles };
     const [clash] = card.clashes;
-    const checkers = clash ? annotations.checkersOf(clash.own.concat(clash.others)) : [];
+    const isReopened = card.status !== card.filedAs;
+    const checkers =
+      clash && !isReopened ? annotations.checkersOf(clash.own.concat(clash.others)) : [];
     const passage = describeCard(story.section(card.section), card, checkers);
     if (this.#status === "unchecked" && steps.length > card.steps.length)
       passage.push(element("p", { class: "remark why" }, KEPT_UNCHECKED));
+    if (isReopened) passage.push(element("p", { class: "remark why" }, CHECKED_APART));
     const copies =
       cards.hints.copiesOf(card).length > 0 &&
       element(

@@ -29,16 +29,34 @@ export class Card implements SectionRange, Characters {
   /** Those of its groups stay packed, since all cards together may have millions. */
   readonly #steps = new StepSet();
   readonly #groups = new Set<ClashGroup>();
+  readonly #statusOf: (card: Card) => CardStatus;
+  #status: CardStatus | undefined;
 
   constructor(
     replica: ReadonlyReplica,
     readonly section: Section,
-    readonly status: CardStatus,
+    /** The status of each of its clashes. */
+    readonly filedAs: CardStatus,
     { first, last }: Characters,
+    statusOf: (card: Card) => CardStatus,
   ) {
+    this.#statusOf = statusOf;
     this.#replica = replica;
     this.first = first;
     this.last = last;
+  }
+
+  /** It is below `filedAs` if its parts were checked separately. */
+  get status(): CardStatus {
+    this.#status ??= this.#statusOf(this);
+    return this.#status;
+  }
+
+  /** Somebody has checked some steps. False if that cannot have changed its status. */
+  onChecked(): boolean {
+    if (this.#status === this.filedAs) return false;
+    this.#status = undefined;
+    return true;
   }
 
   get from(): number {
@@ -82,6 +100,7 @@ export class Card implements SectionRange, Characters {
   }
 
   add(clash: Clash): void {
+    this.#status = undefined;
     this.clashes.add(clash);
     this.#widen(clash);
     if (clash instanceof ClashGroup) this.#groups.add(clash);
@@ -92,6 +111,7 @@ export class Card implements SectionRange, Characters {
   takeIn(other: Card): void {
     for (const clash of other.clashes) this.clashes.add(clash);
     other.clashes.clear();
+    this.#status = undefined;
     this.#widen(other);
     for (const group of other.#groups) this.#groups.add(group);
     for (const range of other.#steps.ranges) this.#steps.add(range);
@@ -103,16 +123,19 @@ export class Card implements SectionRange, Characters {
   }
 }
 
-/** The cards of one status in one section, in the order of the text. A look-up is O(log² n). */
+/** The cards that are filed under one status in one section, in the order of the text. A look-up is O(log² n). */
 export class CardSet {
   readonly #replica: ReadonlyReplica;
   readonly #cards: Card[] = [];
+  readonly #statusOf: (card: Card) => CardStatus;
 
   constructor(
     replica: ReadonlyReplica,
     readonly section: Section,
     readonly status: CardStatus,
+    statusOf: (card: Card) => CardStatus,
   ) {
+    this.#statusOf = statusOf;
     this.#replica = replica;
   }
 
@@ -136,9 +159,10 @@ export class CardSet {
   /** Returns the card that the clash has joined. If it joins several, the largest takes in the rest. */
   add(clash: Clash): Card {
     const [start, end] = this.#indexesOf(clash);
-    const [card = new Card(this.#replica, this.section, this.status, clash), ...rest] = this.#cards
-      .slice(start, end)
-      .sort((a, b) => b.clashes.size - a.clashes.size);
+    const [
+      card = new Card(this.#replica, this.section, this.status, clash, this.#statusOf),
+      ...rest
+    ] = this.#cards.slice(start, end).sort((a, b) => b.clashes.size - a.clashes.size);
     for (const other of rest) card.takeIn(other);
     card.add(clash);
     this.#cards.splice(start, end - start, card);

@@ -1,5 +1,5 @@
 import type { ReadonlyReplica, SectionRange } from "../../laptop";
-import { CardIndex } from "./card-index";
+import { CardIndex, SECTIONS_IN_ORDER } from "./card-index";
 import type { Card } from "./card-set";
 import { ClashSearch, type Pacing } from "./clash-search";
 import type { CutHints } from "./cut-hints";
@@ -79,14 +79,14 @@ export class Cards {
 
   /** In the order of the page. */
   all(status: CardStatus): Card[] {
-    const sets = this.#current.index.sets.filter((set) => set.status === status);
-    return ([] as Card[]).concat(...sets.map(({ cards }) => cards));
+    const { index } = this.#current;
+    return SECTIONS_IN_ORDER.flatMap((section) => index.cardsOf(section, status));
   }
 
   /** Where cards are drawn that touch a range: on their own characters, and on their hints. */
   drawnIn({ section, from, to }: SectionRange, status: CardStatus): [Card, SectionRange][] {
     const { hints } = this;
-    const own = this.#current.index.setOf(section, status).between(from, to);
+    const own = this.#current.index.cardsOf(section, status, (set) => set.between(from, to));
     const hinted = hints.cards.filter((card) => card.status === status);
     return [...new Set(own.concat(hinted))].flatMap((card) =>
       [hints.rangeOf(card), ...hints.copiesOf(card)]

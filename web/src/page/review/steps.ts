@@ -116,6 +116,12 @@ export class StepSet {
     return index % 2 ? (ends[index] as number) : step;
   }
 
+  /** The next of an author's steps after `step` at which a range begins or ends. */
+  edgeAfter(author: Author, step: number): number {
+    const ends = this.#ends.get(author) ?? [];
+    return ends[firstWhere(ends, (end) => end > step)] ?? Infinity;
+  }
+
   /** Whether it has any of these steps. */
   overlaps({ author, from, to }: IdRange): boolean {
     const ends = this.#ends.get(author) ?? [];

@@ -2,6 +2,7 @@
 import { type Clash, judge } from "../../../src/page/review/clashes";
 import { EditRun } from "../../../src/page/review/edit-run";
 import { CARD_STATUSES } from "../../../src/page/review/review-annotations";
+import { statusOfWhole } from "../../../src/page/review/separate-checks";
 import { ShiftedLines } from "../../../src/page/review/shifted-lines";
 import { joined, StepSet } from "../../../src/page/review/steps";
 import { Reviewer, spelled } from "./reviewer";
@@ -29,7 +30,7 @@ export function summaryByEveryEdit(of: Reviewer): string[] {
     }
   }
   clashes.sort((a, b) => +replica.precedes(b.first, a.first) - +replica.precedes(a.first, b.first));
-  return CARD_STATUSES.flatMap((status) => {
+  const filed = CARD_STATUSES.flatMap((status) => {
     const cards: (Pick<Clash, "first" | "last"> & { all: Clash[] })[] = [];
     for (const clash of clashes) {
       if (annotations.statusOf(clash.own.concat(clash.others)) !== status) continue;
@@ -40,13 +41,20 @@ export function summaryByEveryEdit(of: Reviewer): string[] {
         if (replica.precedes(card.last, clash.last)) Object.assign(card, { last: clash.last });
       }
     }
-    return cards.map(({ first, last, all }) =>
-      spelled({
-        status,
+    return cards.map(({ first, last, all }) => {
+      const steps = joined(all.flatMap(({ own, others }) => own.concat(others)));
+      const firstSteps = new Map(steps.toReversed().map(({ author, from }) => [author, from]));
+      return {
+        first,
+        status: statusOfWhole(replica, annotations, { filedAs: status, firstSteps, steps }),
         from: replica.rangeOf(first, first)?.from ?? 0,
         to: replica.rangeOf(last, last)?.to ?? 0,
-        steps: joined(all.flatMap(({ own, others }) => own.concat(others))),
-      }),
-    );
+        steps,
+      };
+    });
   });
+  filed.sort((a, b) => +replica.precedes(b.first, a.first) - +replica.precedes(a.first, b.first));
+  return CARD_STATUSES.flatMap((status) => filed.filter((card) => card.status === status)).map(
+    spelled,
+  );
 }

@@ -1,0 +1,95 @@
+/** Promise 27's "a check covers only the changes that they saw", where two editors each checked a part of one sentence. */
+import { expect, test } from "vitest";
+import { CARD_STATUSES } from "../../src/page/review/review-annotations";
+import { Reviewer } from "./support/reviewer";
+
+function storyOf(text: string): Reviewer {
+  const first = new Reviewer("first");
+  first.splice(0, 0, text);
+  return first;
+}
+
+/** So many writers, unaware of each other, each make this edit. */
+function rivals(story: Reviewer, name: string, count: number, edit: (each: Reviewer) => void) {
+  return Array.from({ length: count }, (_, index) => {
+    const writer = new Reviewer(`${name}${index}`).receive(story);
+    edit(writer);
+    return writer;
+  });
+}
+
+/** The open cards after two editors, unaware of each other, have checked all that each had. */
+function openAfterChecksOf(some: Reviewer[], others: Reviewer[]): string[] {
+  const eva = new Reviewer("eva").receive(...some).check(true);
+  const eli = new Reviewer("eli").receive(...others).check(true);
+  return new Reviewer("late").receive(eva, eli).flagged();
+}
+
+test.each([8, 9, 12])(
+  "two words that %i people each cut, checked apart, have an open card",
+  (count) => {
+    const story = storyOf("He did not say that he will never resign.");
+    const some = rivals(story, "a", count, (each) => each.rewrite("did [not |]"));
+    const others = rivals(story, "b", count, (each) => each.rewrite("will [never |]"));
+
+    expect(openAfterChecksOf(some, others)).toEqual(["He did say that he will resign."]);
+  },
+);
+
+test.each([8, 10, 12])(
+  "changes on both sides of a word that %i people backspaced, checked apart, have an open card",
+  (count) => {
+    const story = storyOf("The minister said today that he will resign.");
+    const crowd = rivals(story, "c", count, (each) => {
+      for (let key = 1; key <= 6; key++)
+        each.splice("The minister said today ".length - key, 1, "");
+    });
+    const ana = new Reviewer("ana").receive(story).rewrite("minister [said|denied]");
+    const ben = new Reviewer("ben").receive(story).rewrite("will [|not ]");
+
+    expect(openAfterChecksOf([...crowd, ana], [...crowd, ben])).toEqual([
+      "The minister denied that he will not resign.",
+    ]);
+  },
+);
+
+test.each([400, 600])(
+  "changes %i characters apart in one sentence, checked apart, have an open card",
+  (length) => {
+    const story = storyOf(
+      `He did not say ${"and so on ".repeat(length / 10)}that he will never resign.`,
+    );
+    const some = rivals(story, "a", 2, (each) => each.rewrite("did [not |]"));
+    const others = rivals(story, "b", 2, (each) => each.rewrite("will [never |]"));
+
+    expect(openAfterChecksOf(some, others)).not.toEqual([]);
+  },
+);
+
+test("a card whose parts were checked apart is closed by one check of it, first a reporter's and then an editor's", () => {
+  const story = storyOf("He did not say that he will never resign.");
+  const some = rivals(story, "a", 9, (each) => each.rewrite("did [not |]"));
+  const others = rivals(story, "b", 9, (each) => each.rewrite("will [never |]"));
+  const eva = new Reviewer("eva").receive(...some).check(true);
+  const eli = new Reviewer("eli").receive(...others).check(true);
+  const counts = () => CARD_STATUSES.map((status) => eva.cards(status).length);
+
+  eva.receive(eli);
+  expect([counts(), eva.underlined().length]).toEqual([[1, 0, 0], 1]);
+  eva.receive(new Reviewer("reporter").receive(eva).check(false));
+  expect(counts()).toEqual([0, 1, 0]);
+  eva.check(true);
+  expect(counts()).toEqual([0, 0, 1]);
+});
+
+test("two clashes in one sentence, one after the other, stay closed though two editors checked one each", () => {
+  const story = storyOf("He did not say that he will never resign.");
+  const eva = new Reviewer("eva")
+    .receive(...rivals(story, "a", 2, (each) => each.rewrite("did [not |]")))
+    .check(true);
+  const later = rivals(eva, "b", 2, (each) => each.rewrite("will [never |]"));
+
+  const eli = new Reviewer("eli").receive(...later).check(true);
+
+  expect(CARD_STATUSES.map((status) => eli.cards(status).length)).toEqual([0, 0, 1]);
+});
