@@ -13,6 +13,8 @@ const { Random, now, sha256, sleep, within } = require('./util');
 const ON_DISK_AFTER_MS = 250;
 /** docs/use/editor.md gives 3 s for reading a colleague's change. Within half a second of that, either outcome is taken. */
 const [SURELY_UNREAD_MS, SURELY_READ_MS] = [2500, 3500];
+/** A click is aimed at the screen of half a second before, and that takes a moment to paint. */
+const REACTION_MS = 1000;
 
 /** Runs in the page. Notes the screen just before and just after each of the user's events, in that event's own turn. */
 function observe() {
@@ -157,26 +159,39 @@ class Browser {
   unsaved() { return this.#unsaved.length; }
   compareMirror() {}
 
-  async #act(input) {
+  /** The page may stop an event that it `mayRefuse`, which then has no `after`. */
+  async #act(input, mayRefuse = false) {
     await this.page.evaluate(() => void window.check.takeAction());
     await input();
     const action = await this.page.evaluate(() => window.check.takeAction());
-    if (!action.before || !action.after) throw new Error(`harness: the page of ${this.name} saw no event`);
+    if (!action.before || !(action.after || mayRefuse)) throw new Error(`harness: the page of ${this.name} saw no event`);
     return action;
   }
 
-  async #choose(input) {
-    const { after } = await this.#act(input);
+  #choose({ after }) {
     this.#chosen = after.selected ? after : undefined;
     this.#aim = after;
   }
 
-  moveCaret(chord) { return this.#choose(() => this.page.keyboard.press(chord)); }
+  async moveCaret(chord) { this.#choose(await this.#act(() => this.page.keyboard.press(chord))); }
 
   async click(share) {
     const point = await this.page.evaluate(at => window.check.pointAt(at), share);
-    await this.#choose(() => this.page.mouse.click(...point));
+    const action = await this.#act(() => this.page.mouse.click(...point), true);
+    if (!action.after) return this.#judgeRefusedClick(action);
+    this.#choose(action);
     if (!(await this.editor.evaluate(editor => editor === editor.getRootNode().activeElement))) await this.#putCaretAtEnd(); // A notice was in the way.
+  }
+
+  /** A click is refused only just after the text has changed. The page must say so, and take no key until the caret is placed again. */
+  async #judgeRefusedClick({ before }) {
+    const where = `${this.name}'s refused click in ${this.story} at ${Math.round(now())} ms`;
+    fact('N99', `${where} follows a change`, before.text !== this.#aim.text || before.at - this.#aim.at < REACTION_MS, true);
+    fact('N99', `${where} has a notice`, await this.page.getByText('click again').first().isVisible(), true);
+    const tag = key();
+    await this.page.keyboard.insertText(tag);
+    fact('N99', `${where} lets a key in`, (await this.look()).text.includes(tag), false);
+    await this.#putCaretAtEnd();
   }
 
   /** `what` is 'type', 'Backspace' or 'Delete'. Records what left the screen and what came, and holds both to what she had chosen. */

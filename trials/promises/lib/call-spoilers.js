@@ -44,6 +44,9 @@ const CALL_SPOILERS = [
   ['N87', 'an import shows without its headline', /not the whole/, last('export', read => { read.got.headline = ''; })],
   ['N87', 'an imported story is gone', /had been imported/, last('export', read => { read.status = 404; }, read => read.isLast)],
   ['N88', 'an export loses its formatting', /not the story/, last('export-of-copy', read => { read.got.isBold = false; })],
+  ['N93', 'a search misses an ending', /should have found/, last('sift', list => list.got.ids.pop(), list => isWhole(list) && /q=Wahl/.test(list.what))],
+  ['N94', 'a killed story is listed as released', /found nothing/, last('sift', list => list.got.ids.push('killed'), list => isWhole(list) && /wire=released/.test(list.what) && list.wanted.length === 0)],
+  [25, 'a search misses an imported story', /150 stories/, last('sift', list => list.got.ids.pop(), list => isWhole(list) && list.promise === 25)],
   ['N1', 'a node is ready alone', /no other rack/, last('ready', (call, { faults, about: [{ nodes }] }) => {
     faults.push(...Object.keys(nodes).map(node => ({ node, what: 'SIGKILL', at: LATER.asked - 3000 })));
     Object.assign(call, LATER);

@@ -8,6 +8,18 @@ const PATHS = ['text', 'html', 'proof', 'headline', 'fields', 'access'];
 /** A user with a record, and one with none. */
 const CUSTOMERS = ['sports', 'unrecorded'];
 
+/** A story's place among all that a search finds, from 1, or 0 if no page has it. */
+async function rowOf(story, node, token, word) {
+  const ids = [];
+  for (let cursor = ''; typeof cursor === 'string';) {
+    const answer = await node.insist(`/api/stories?q=${word}${cursor && `&cursor=${cursor}`}`, { token });
+    if (answer.status !== 200) break;
+    ids.push(...answer.json.stories.map(({ id }) => id));
+    ({ cursor } = answer.json);
+  }
+  return ids.indexOf(story) + 1;
+}
+
 /** Each story's member asks for it on every node, searches for it, and opens it on a new laptop. An admin reads it too. */
 async function tryStories({ cluster, host, stories, tokens }, entry, phase) {
   for (const [i, { story, member, word }] of stories.entries()) {
@@ -19,8 +31,8 @@ async function tryStories({ cluster, host, stories, tokens }, entry, phase) {
     });
     const { status } = await cluster.nodes[0].insist(`/api/stories/${story}/text`);
     entry.reads.push({ phase, story, isAdmin: true, user: 'an admin', how: 'HTTP', isShown: status === 200 });
-    const isFound = async () => (await cluster.nodes[i % cluster.nodes.length].insist(`/api/stories?q=${word}`, { token })).text.includes(`"${story}"`);
-    entry.reads.push({ phase, story, user: member, how: 'a search', isShown: await within(phase === 'after' ? 20_000 : 0, isFound, 300) });
+    const row = await within(phase === 'after' ? 20_000 : 0, () => rowOf(story, cluster.nodes[i % cluster.nodes.length], token, word), 300);
+    entry.reads.push({ phase, story, user: member, how: 'a search', row, isShown: row > 0 });
     const laptop = new Laptop(`${story}-${phase}`, host, true);
     await laptop.start({ token, servers: cluster.urls(i) });
     const opened = await Promise.race([laptop.try('open', { story }), sleep(phase === 'after' ? 20_000 : 3000)]);

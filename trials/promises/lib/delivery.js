@@ -37,7 +37,10 @@ class Buyer {
   divertedTo;
   /** While it is set, pushes get no answer. */
   isDead = false;
-  #cursor;
+  /** While it is set, pushes get 503. */
+  isBusy = false;
+  cursor;
+  #turnedDown = [];
 
   constructor(desk, name, token) {
     Object.assign(this, { desk, token, random: new Random(`buyer/${name}`), entry: { name, terms: TERMS[name], listed: [], pushed: [], fetched: [] } });
@@ -45,28 +48,33 @@ class Buyer {
   }
 
   async subscribe() {
-    const url = await receive((...push) => (this.divertedTo ? noteIn(this.divertedTo)(...push) : this.#take(...push)));
+    this.url = await receive((...push) => (this.divertedTo ? noteIn(this.divertedTo)(...push) : this.#take(...push)));
     const terms = Object.entries(this.entry.terms).flatMap(([field, values]) => [`--${field}`, ...values]);
-    const set = ['customer', 'set', this.entry.name, '--dir', this.desk.cluster.dir, '--push', url];
+    const set = ['customer', 'set', this.entry.name, '--dir', this.desk.cluster.dir, '--push', this.url];
     this.secret = JSON.parse(await quillhouse(...set, ...terms)).secret;
     if (terms.length > 0) fact('N84', `customer set drops all the terms of ${this.entry.name} without --all`, (await command(set)).status === 0, false);
   }
 
-  /** One push in fifty is turned down, and so must come again. */
+  /** One push in fifty is turned down, and so must come again. None is turned down three times, after which it may give way. */
   #take(headers, body, response) {
     if (this.isDead) return;
-    if (this.random.chance(0.02)) return void response.writeHead(500).end();
+    if (this.isBusy) return void response.writeHead(503).end();
+    const id = headers['webhook-id'];
+    if (this.random.chance(0.02) && this.#turnedDown.filter(each => each === id).length < 2) {
+      this.#turnedDown.push(id);
+      return void response.writeHead(500).end();
+    }
     const { version, bodies } = JSON.parse(body);
-    this.entry.pushed.push({ id: headers['webhook-id'], at: now(), revision: Number(version), text: bodies?.[0]?.value ?? '', isSigned: isSigned(headers, body, this.secret) });
+    this.entry.pushed.push({ id, at: now(), revision: Number(version), text: bodies?.[0]?.value ?? '', isSigned: isSigned(headers, body, this.secret) });
     response.end();
   }
 
   /** Reads one page, and tells whether that was the end of the feed. */
   async poll() {
-    const answer = await this.desk.anyNode(this.random).http(`/api/wire${this.#cursor ? `?cursor=${encodeURIComponent(this.#cursor)}` : ''}`, { token: this.token });
+    const answer = await this.desk.anyNode(this.random).http(`/api/wire${this.cursor ? `?cursor=${encodeURIComponent(this.cursor)}` : ''}`, { token: this.token });
     if (answer.status !== 200) return false;
     const { items, cursor, more, delayed } = answer.json;
-    this.#cursor = cursor;
+    this.cursor = cursor;
     this.entry.listed.push(...items.map(({ id }) => ({ id, at: answer.answered })));
     return !more && delayed === 0;
   }
@@ -111,6 +119,21 @@ function deliveryRounds(desk) {
     const isPushed = () => living.entry.pushed.some(({ id }) => id === flash?.id);
     fact(32, `${story} is pushed within ${limit / 1000} s ${when}`, await within(limit, isPushed), true);
     await editor.laptop.close(story);
+    return flash;
+  }
+
+  async function setUrl(...push) {
+    let result;
+    await within(60_000, async () => (result = await command(['customer', 'set', living.entry.name, '--dir', cluster.dir, ...push])).status === 0, 500);
+    fact('N96', `customer set ${push.join(' ')}`, result.status === 0 || result.stderr, true);
+  }
+
+  /** Sends a customer's earlier record again, as a request that was held up would. */
+  async function sendStale({ tag, terms }) {
+    for (const [status, headers] of [[412, { 'if-match': tag }], [428, {}]]) {
+      const answer = await random.pick(cluster.nodes).insist('/api/customers', { method: 'POST', body: JSON.stringify(terms), headers: { 'content-type': 'application/json', ...headers } });
+      fact('N97', `an earlier record with ${status === 412 ? 'its old' : 'no'} tag`, answer.status === status ? status : `${answer.status} ${answer.text}`, status);
+    }
   }
 
   return {
@@ -128,6 +151,29 @@ function deliveryRounds(desk) {
         deliverer.launch();
       }
       dead.isDead = false;
+    } },
+
+    // A customer takes nothing, and is owed a kill. It then has no URL for longer than the recent items reach back, and both deliverers and a node restart.
+    'url-taken-away': { async run() {
+      const story = `pushed${record.rounds.length}`;
+      const flash = await pushFlash(story, 30_000, 'of the round before');
+      const earlier = (await cluster.nodes[0].insist('/api/customers')).json.find(({ terms }) => terms.name === living.entry.name);
+      living.isBusy = true;
+      const kill = await editor.signOff(story, 'kill', flash);
+      await sleep(2000);
+      await setUrl();
+      const before = record.signOffs.length;
+      await Promise.all([sendStale(earlier), sleep(QUIET_MS)]);
+      living.isBusy = false;
+      const [node] = (desk.harmed = [random.pick(cluster.nodes)]);
+      await each([...deliverers, node], one => one.kill());
+      for (const deliverer of deliverers) deliverer.launch();
+      await node.start();
+      await within(30_000, () => record.signOffs.length > before + 100, 200);
+      const isPushed = () => living.entry.pushed.some(({ id }) => id === kill?.id);
+      fact('N96', `the kill of ${story} is pushed to a URL that was taken away`, isPushed(), false);
+      await setUrl('--push', living.url);
+      fact('N96', `the kill of ${story} is pushed within 30 s of the URL's return`, await within(30_000, isPushed), true);
     } },
 
     // Each sleeps until the other has taken over, and wakes with whatever it was about to push.

@@ -1,8 +1,13 @@
 // Two users import different stories under one id while a third reads it. The winner's is then exported, and imported again (promises N87 and N88).
-const { callers, json } = require('./calls');
-const { Random, each, range } = require('./util');
+const fs = require('node:fs');
+const { callers, json, note } = require('./calls');
+const { INDEXED_AFTER_MS, sift } = require('./lists');
+const { command, scratch } = require('./processes');
+const { fact, record } = require('./record');
+const { Random, each, now, range, sleep, within } = require('./util');
 
 const IMPORTERS = ['importer0', 'importer1'];
+const FILES = 150;
 
 /** A ninjs document, and what an export of it must have. */
 function storyOf(word) {
@@ -43,4 +48,51 @@ async function startImports(desk) {
   });
 }
 
-module.exports = { startImports };
+function importRounds(desk) {
+  const { cluster } = desk;
+  const random = new Random('import rounds');
+  const reading = { keep: answer => summary(answer.json) };
+  let ask;
+
+  /** Writes a file for each story, and notes its import. */
+  function writeFolder(name) {
+    fs.mkdirSync(scratch(name));
+    return range(FILES).map(i => {
+      const [story, { expected, document }] = [`${name}-${i}`, storyOf(`${name} x${i}`)];
+      fs.writeFileSync(scratch(name, `${story}.json`), JSON.stringify({ ...document, uri: (expected.uri = `urn:other-agency:${story}`) }));
+      return note({ kind: 'import', story, expected, attempts: [] });
+    });
+  }
+
+  return {
+    // A node dies as the first stories of a folder show. The command is run again until it succeeds, and another node then loses its disk.
+    'bulk-import': { async prepare() {
+      ask = await callers(desk, { reader: ['archivist'] });
+    }, async run() {
+      const name = `archive${record.rounds.length}`;
+      const imports = writeFolder(name);
+      const read = (how, { story }) => how({ kind: 'export', story }, random, 'archivist', `/api/stories/${story}`, reading);
+      const [dead, wiped] = (desk.harmed = random.shuffle(await cluster.homesOf('hot')).slice(0, 2));
+      let result;
+      const importing = within(120_000, async () => (result = await command(['import', scratch(name), '--dir', cluster.dir])).status === 0, 500);
+      await within(30_000, async () => (await read(ask.call, random.pick(imports))).status === 200);
+      await dead.kill();
+      await Promise.all([importing, sleep(2000).then(() => dead.start())]);
+      fact('N87', `the import of ${name}`, result.status === 0 || result.stderr, true);
+      if (result.status !== 0) return {};
+      for (const entry of imports) Object.assign(entry, { status: 201, answered: now() });
+      await sleep(INDEXED_AFTER_MS);
+      const findAll = () => sift(ask, random, 'archivist', 25, `q=${name}`, imports.map(({ story }) => story));
+      await findAll();
+      await wiped.kill();
+      await wiped.wipe();
+      await wiped.start();
+      return { async afterwards() {
+        for (const entry of imports) await read(ask.persist, entry);
+        await findAll();
+      } };
+    } },
+  };
+}
+
+module.exports = { importRounds, startImports };

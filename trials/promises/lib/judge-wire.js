@@ -76,7 +76,8 @@ function judgeVerdicts({ signOffs, embargoes }, { byId, after, killOf, mayHaveEn
     if (entry.refused) {
       const isOvertaken = named && after(named).some(next => next.sent < entry.refusedAt);
       const isSecondTake = signOffs.some(other => other.story === story && other.isTake && Number(other.answer?.fields.take) > entry.after && other.sent < entry.refusedAt);
-      const hasCause = entry.flaw || isOvertaken || isSecondTake || (moved && mayStillHold({ embargo: moved.until }, sent, entry.refusedAt));
+      const isSecondItem = entry.options?.onlyItem && signOffs.some(other => other.story === story && other.id && other.sent < entry.refusedAt);
+      const hasCause = entry.flaw || isOvertaken || isSecondTake || isSecondItem || (moved && mayStillHold({ embargo: moved.until }, sent, entry.refusedAt));
       check(18, /^422/.test(entry.refused) && !isStop(entry) && hasCause, () => `${name(entry)} was refused with no cause: ${entry.refused} (${tries(entry.attempts)})`);
     } else if (entry.answeredWith) {
       const kill = named && killOf(named);

@@ -14,6 +14,12 @@ const FILERS = ['deskfiler0', 'deskfiler1', 'deskfiler2'];
 /** Longer than the 3 s by which a list may lag. */
 const INDEXED_AFTER_MS = 3500;
 
+/** Asks for a list that fits one page. If it says that it is whole, it must have just the `wanted` stories. */
+function sift(ask, random, user, promise, query, wanted) {
+  const keep = ({ json: { partial, stories } }) => ({ partial, ids: stories.map(({ id }) => id) });
+  return ask.persist({ kind: 'sift', promise, what: query, wanted }, random, user, `/api/stories?${query}&limit=200`, { keep });
+}
+
 /** Desks of 18 stories that never change again are paged through, slowly, by a member of their lists and by an outsider. */
 function pageThroughDesks(desk, ask) {
   const random = new Random('lists');
@@ -80,4 +86,4 @@ async function startLists(desk) {
   await handIn(desk, ask);
 }
 
-module.exports = { startLists };
+module.exports = { INDEXED_AFTER_MS, sift, startLists };

@@ -374,6 +374,13 @@ const SPOILERS = [
   ['N90', 'grep misses a story', /before the purge/, factAbout('N90', /before the purge/, 'trial')],
   ['N91', 'a new key costs a typist her words', /typed through/, factAbout('N91', /typed through/, '')],
   ['N92', 'a dropped key still reads', /old key asks/, factAbout('N92', /old key asks/, 200)],
+  ['N95', 'an only item goes out twice', /only item/, ({ signOffs }) => { const { id, ...first } = signOffs.find(entry => entry.id && entry.options?.onlyItem); signOffs.push({ ...first, id: `${id}-twin` }); }],
+  [18, 'an only item is refused with no rival', /no cause/, ({ signOffs }) => { signOffs.find(entry => entry.refused && !entry.flaw && entry.options?.onlyItem).story = 'alone'; }],
+  ['N95', 'a stop repeats a banned headline', /withoutHeadline was true/, ({ signOffs }) => { signOffs.find(entry => entry.id && entry.options?.withoutHeadline).answer.fields.headline = 'A banned name'; }],
+  ['N96', 'a customer with no URL misses a kill', /URL's return/, factAbout('N96', /URL's return/, false)],
+  ['N97', "an old tag changes a customer's record", /old tag/, factAbout('N97', /old tag/, 200)],
+  ['N98', "an editor's token outlives a restore", /old token/, factAbout('N98', /editor's old token/, 200)],
+  ['N99', 'a key is taken after a refused click', /lets a key in/, factAbout('N99', /lets a key in/, true)],
   ...CALL_SPOILERS,
 ];
 
