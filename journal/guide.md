@@ -35,6 +35,7 @@ The [words](#words) that the entries share are at the end.
 | [Shards and placement](decisions/placement.md) | 1,024 shards on fixed triples of nodes: two peers each, not 20. The targets for growth are missed. |
 | [The protocol](decisions/protocol.md) | One binary protocol for laptops and nodes. A keystroke costs 33 bytes, both ways together. |
 | [Formats](decisions/formats.md) | Each build states a range of versions. The upgrade test runs this release as the old one, against a patched successor. |
+| [Two ranges of protocol](decisions/two-ranges-of-protocol.md) | Nodes and laptops have separate versions, so the nodes' can rise while open tabs go on saving. |
 | [A key between the homes](decisions/a-key-between-homes.md) | Passive homes stay passive. One frame a turn was built, gained nothing, and was removed. |
 | [Ranges](decisions/ranges.md) | A refill copies quiet stories as bytes, about thirty times as fast. Anti-entropy is still the only proof. |
 | [A key as one batch](decisions/a-key-as-one-batch.md) | A key enters as the same checked batch as a page. Halving its whole cost is missed. |
@@ -148,6 +149,7 @@ The [words](#words) that the entries share are at the end.
 | [Opening a formatted story](decisions/opening-a-formatted-story.md) | The text is shown before its marks are read. |
 | [Desks](decisions/desks.md) | Desks and assignees are ordinary fields, and all users share the answer to a list. |
 | [Merging in a worker](decisions/merging-in-a-worker.md) | Typed arrays are the browser's one layout, and a worker merges backlogs. |
+| [Bulk merging in a browser](decisions/bulk-merging-in-a-browser.md) | An earlier design merged on the page's own thread. It showed fifty backlogs in about 18 s, and was undone because a click could replace the wrong figure. |
 | [Reading pages as they come](decisions/pages-as-they-come.md) | A Java laptop merges in steps and shows a crowd once, and keys pass pastes. Opening from a snapshot was not built. |
 | [A whole story in one request](decisions/a-whole-story-in-one-request.md) | Import and export as ninjs, in one transaction, and what those and a list by `wire` cost. |
 | [Where a place ends](decisions/where-a-place-ends.md) | A reach is spent character by character, and the review reads every delete, so long and crowded sentences have the same cards on every screen. |
@@ -166,6 +168,7 @@ The [words](#words) that the entries share are at the end.
 | [The ledger](decisions/ledger.md) | All that goes on the wire follows from one agreed list for each story. |
 | [Spare lanes](decisions/feed-lanes.md) | A sign-off needs only its own story's homes. |
 | [Delivery](decisions/delivery.md) | Nodes decide who gets each item, and one deliverer follows the feed once for all who have caught up. |
+| [A known place always wins](decisions/a-known-place-always-wins.md) | A deliverer never discards a customer's saved place, so a lost URL costs no kill. |
 | [Takes](decisions/takes.md) | An excerpt gets its number in the ledger's turn. |
 | [Purge](decisions/purge.md) | One filter at the store's door keeps purged words out. |
 
@@ -199,7 +202,11 @@ Each of these replaced code that guessed, after a loss, about a request with no 
 | [Tables are a grid](decisions/table-grid.md) | A key goes into the cell that was pointed at, and only commands change columns. |
 | [Undo](decisions/undo-only-your-own.md) | It skips what a colleague has changed since, and says so. |
 | [A suggestion has wordings](decisions/a-suggestion-has-wordings.md) | It stays its writer's until it is answered, and is accepted whole. |
+| [A caret has a side](decisions/a-caret-has-a-side.md) | A key that is aimed at a colleague's suggested words is refused, and never reaches the story's own. |
+| [A check is of one wording](decisions/a-check-is-of-one-wording.md) | A check and a Keep that cross leave the card open. |
+| [A press takes what was seen](decisions/a-press-takes-what-was-seen.md) | A click is resolved against the screen as it was just before a colleague's edit moved it. |
 | [Comments follow ids](decisions/comments-follow-ids.md) | A paste, an undo and a restore note which characters they copy. |
+| [Notes on short pastes](decisions/paste-notes.md) | A short paste said where it came from. The entry above replaced that before it was released. |
 | [Figures that touch in a paste](decisions/figures-that-touch-in-a-paste.md) | Digits that were drawn differently are kept apart, and the user is asked. |
 | [A key cancels a PUT](decisions/a-key-cancels-a-put.md) | A node that has a key which an undecided PUT lacks cancels the PUT. |
 
@@ -217,14 +224,15 @@ Each of these replaced code that guessed, after a loss, about a request with no 
 | [Tried as a user](runs/a-desk-tried-in-0.4.0.md) | An independent tester broke three rules of tables, and found faults in takes and import. After a purge, only a take’s title had kept the name. |
 | [The check brought up to 0.4.0](runs/the-check-brought-up-to-0.4.0.md) | The independent check judges takes, imports, purges and keys. A returning disk closes the feed for seconds, and loses nothing. |
 | [The attacks, run again](runs/attacks-run-again.md) | All 21 failed to harm f1555088. Of three earlier fixes that were attacked too, one broke. |
-| [The suite](decisions/suite.md) | It takes about 15 minutes on 32 cores. It has not passed on two since it was much smaller. |
+| [The suite](decisions/suite.md) | It then took about 15 minutes on 32 cores, and had not passed on two since it was much smaller. |
+| [The suite in stages](decisions/suite-in-stages.md) | Tests of real processes never share the cores with the simulator, and none is retried. `test core` took 11.5 minutes on two cores. |
 | [Bugs](bugs/earlier.md) | Every bug in code that was thought finished, and what found it. |
 | [What the fixes cost](runs/cost-of-the-fixes.md) | Typing and saving take about 1 ms longer than at dde8ae29, at three tenths of the full size. One run was far slower. |
 | [Aimed runs](decisions/aimed-runs.md) | Rare planted bugs are caught in six seeds, and not by luck. |
 
 ## Words
 
-R1, R2 and so on are the rules in [docs/design.md](../docs/maintain/design.md), which has the full vocabulary.
+R1, R2 and so on are the rules in [docs/maintain/design.md](../docs/maintain/design.md), and [the glossary](../docs/glossary.md) has the full vocabulary.
 
 | Word | Meaning |
 | --- | --- |

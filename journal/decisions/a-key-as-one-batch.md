@@ -49,7 +49,7 @@ That is now `bench key`. To compare builds, its forerunner loaded each into one 
 | 256 MB | 222 | 15 |
 | 256 MB, without huge pages | 339 | 24 |
 
-So the instructions take 12 µs, and the rest is about 250 reads of cold memory, one after the other. This machine's last cache is shared with other guests, and holds next to nothing of ours.
+So the instructions take 12 µs, and the rest is about 250 reads of cold memory, one after the other. This machine's last cache is shared with other virtual machines, and holds next to nothing of ours.
 Three writes to laptops take 38 µs and the sockets' reads about 20, so the floor is about 70 µs and the disk. The relay takes 95.
 
 ## Each change alone
@@ -91,7 +91,7 @@ A profile of `bench reconnect` also showed that each chunk of a catch-up added u
 **Sending the edit with the question.** The first home would log a key only once it had an answer, and the others would check for it that its revocations and its clock were current.
 It needs a trial admission before the real one, and homes that judge each other's edits. It gains a guest nothing, since one of its homes is in its own rack.
 It saves no packet, because the answer must come before the fsync. What it could save is one round trip, and the table leaves about 0.2 ms for that. Reasoned only.
-Between sites, or with turns 2 ms apart, it would be worth more.
+Between sites, or with turns 2 ms apart, it would be worth more. [A later design](keys-ahead-of-the-news.md) does save that round trip.
 
 **One stream for each guest, and none between homes** ([the patch](one-stream-for-each-guest.patch)). With ten crowds on nine nodes, it took the nodes' own code from 134 to 116 µs a key, and from 14.3 to 11.4 kB.
 That is an upper bound: the patch sends no notices, fetches on no gap, and stops a guest's stream when one home dies. A notice of one key is longer than the key, and needs the same look-up.

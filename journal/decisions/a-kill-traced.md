@@ -36,15 +36,15 @@ The first three rows alternated.
 
 | Nodes | Laptops | The first kill, ms | The second kill, ms | The recorded case, ms |
 | --- | --- | --- | --- | --: |
-| Today's | Before | 604, 600 | 554, 397 | 592 |
-| Today's | No download | 47, 34 | 33, 67 | 2 |
-| Today's | No download and no stall | 45, 38, 74 | 88, 114, 56 | 2 |
+| 0.4.0's | Before | 604, 600 | 554, 397 | 592 |
+| 0.4.0's | No download | 47, 34 | 33, 67 | 2 |
+| 0.4.0's | No download and no stall | 45, 38, 74 | 88, 114, 56 | 2 |
 | 0.3.0's | Before | 508 | 271 | |
 | 0.3.0's | No download and no stall | 38, 45 | 27, 100 | |
 
 **The second change shows no gain in these runs.** Its own recorded case went from 41 ms to 2. In each of its three runs, the second kill's worst key met a collection two seconds later.
 
-**We found nothing that this round made worse.** The quiet machine had run both releases' nodes under the newer laptops, so both had this fault, and three pairs in one direction happen by chance one time in eight.
+**We found nothing that has become worse since 0.3.0.** The quiet machine had run both releases' nodes under the newer laptops, so both had this fault, and three pairs in one direction happen by chance one time in eight.
 We did not test the crowd's followers, the offers that wait for news or the beat one by one, and nothing here was run at full size.
 
 The tests are `StandInTest.aRackThatIsKilledSoonAfterItSentAPaste...`, in which 5 of 12 keys were late before, and two cases in `failover-cases.txt`, which both clients replay.

@@ -1,7 +1,13 @@
 # A customer's known place always wins
 
-**Problem.** A deliverer discarded a place that was older than the record's URL, to spare a returning customer a backlog. But a URL that a rebuild has lost looks like one that was taken away.
+A deliverer never discards a customer's saved place in the feed, even if the customer's URL is newer than that place. So a URL that a restore or a rebuild has lost no longer costs its customer a kill.
+
+## The problem
+
+A deliverer discarded a place that was older than the record's URL, to spare a returning customer a backlog. But a URL that a rebuild has lost looks like one that was taken away.
 Testers found four ways in which that cost a kill. We had patched the first two singly, and wrongly thought that enough.
+
+## The options
 
 | Option | Outcome |
 | --- | --- |
@@ -10,4 +16,6 @@ Testers found four ways in which that cost a kill. We had patched the first two 
 | Nodes tell deliverers of losses | Not built. It changes the protocol. |
 | The deliverer never discards a place | Chosen. It needs no knowledge of losses, and replaces the first. |
 
-**Cost.** A customer whose URL was taken away on purpose gets all that it has missed when it has one again, as if its server had been down that long. To begin with the recent items it needs a new name.
+## What it costs
+
+A customer whose URL was taken away on purpose gets all that it has missed when it has one again, as if its server had been down that long. To begin with the recent items it needs a new name.

@@ -29,10 +29,10 @@ Nodes still need a rolling restart for new certificates. Only the commands that 
 
 ## Tests
 
-`KeysTest` changes the key under a typist, a push customer and a follower. Its first run failed because I gave a running node the stolen file and expected it to leave ZooKeeper. Its session had been opened with the new key, and rightly stayed. The test now opens a session of its own with the stolen one.
+`KeysTest` changes the key under a typist, a push customer and a follower. Its first run failed because we gave a running node the stolen file and expected it to leave ZooKeeper. Its session had been opened with the new key, and rightly stayed. The test now opens a session of its own with the stolen one.
 
 The dashboard's queries are checked against a node's metrics. It has not been loaded into Grafana, and no Prometheus has evaluated the two alerts.
 
 In [the trial of `purge`](purge.md#one-trial-by-hand), on six nodes with TLS and an overloaded machine, `add` and `use` took 10 s each and `drop` 5 s. During the first two no save was refused, and the worst took 301 ms.
 
-Rereading my own code, I found that `use`, `drop` and `purge` asked only the nodes in this folder's `cluster.json`, and learned of others seconds later. From an old copy of the folder they could have reported success without them. They now ask the running nodes who the members are.
+Rereading the code, we found that `use`, `drop` and `purge` asked only the nodes in this folder's `cluster.json`, and learned of others seconds later. From an old copy of the folder they could have reported success without them. They now ask the running nodes who the members are.

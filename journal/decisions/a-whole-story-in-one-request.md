@@ -76,7 +76,7 @@ The same runs, three of each. A request's figure is the median of 21.
 | `purge`, s | 2.8 to 3.3 | 4.2 to 4.7 |
 | From the import's end until search is whole, s | 6.1 to 6.2 | 51 to 54 |
 
-The last row is from before that day's changes to the indexer.
+The last row is from before [the changes to the indexer](lists-under-load.md).
 
 The worst gap was the list by `wire`. It read every story's row and ledger until its page was full: 143 ms with 500 stories, and 700 ms with 5,000, where it once stayed partial for 43 s. That was one run, on a busy host.
 Putting the states into the index would make each sign-off index its story again, and they could lag. So a node keeps a bit for each state, by the hash of the story's id, and reads only stories whose bit is set. Bits are never cleared, and the disk has the last word.

@@ -54,7 +54,7 @@ Our first version had one threshold for "throttled", and waited 6.4 s just as it
 
 | Option | Why it was not built |
 | --- | --- |
-| One connection for all tabs, in a shared worker | It is the whole cure, and would also divide the sockets by the number of tabs. The worker would have to renumber subscriptions and pings, and survive tabs of two releases. Or nodes would need several sessions on one socket. That was too much for the time left. |
+| One connection for all tabs, in a shared worker | It is the whole cure, and would also divide the sockets by the number of tabs. The worker would have to renumber subscriptions and pings, and survive tabs of two releases. Or nodes would need several sessions on one socket. We judged that too large a change for this release. |
 | A hidden tab keeps no standby | Eight tabs would break nine sockets, for a penalty of 5 to 10 s. But when a rack fails, all its hidden tabs would shake hands at once. |
 
 A page cannot keep its WebSockets off HTTP/2, so another balancer must be told to offer only HTTP/1.1. Firefox's hidden tabs were not tried.

@@ -104,6 +104,7 @@ The product gained 1,288 lines and lost 771, with comments and imports. We had e
 
 An unanswered PUT [can land beside keys that were saved since](../bugs/wire-scripts-and-backups/a-late-write-lands-beside-later-keys.md). The oracle types only while no write is under way.
 We considered cancelling a PUT at the end of its turn, and not after 30 s, once a key has been saved. That would beat most restarts. It closes nothing, and we did not build it.
+[A later rule](a-key-cancels-a-put.md) has such a key cancel the PUT.
 
 ## Wrong guesses
 

@@ -5,7 +5,7 @@ We meant to delete most of failover's mechanisms, but the simulator defended all
 
 ## The problem
 
-A review counted 4,900 lines of failover: 2,086 in Java's laptop, 1,887 in the browser's and 926 in nodes. `Failover` had three flags, five calls of `moveTo`, and over a dozen places that set the time of the next dial.
+A review of the code counted 4,900 lines of failover: 2,086 in Java's laptop, 1,887 in the browser's and 926 in nodes. `Failover` had three flags, five calls of `moveTo`, and over a dozen places that set the time of the next dial.
 The two languages had drifted apart, in their backoff, their first dial and their excuse for a stall, and no test compared them. Laptops that were short of CPU were said to spend a sixth of their time on their standbys' copies.
 
 ## What each part is worth
@@ -65,4 +65,4 @@ Helix stays, since nothing here measured it.
 ## What failed
 
 - The allowance for a slow line ended with the catch-up, while a ping that had waited behind it was still out. The new machine then left a node at the moment it had caught up. The allowance now lasts until that ping is answered.
-- We expected the review's lead, the turn to move, to explain a kill's cost. A laptop's keys go to the standby during that turn, and a kill is the cheapest fault in the table.
+- That review of the code had blamed a kill's cost on the wait for a laptop's turn to move, and we expected it to be right. A laptop's keys go to the standby during that turn, and a kill is the cheapest fault in the table.

@@ -1,6 +1,6 @@
 # The election benchmark runs any number of desks, on any checkout's nodes
 
-`bench election --desks N` chooses the load, and `--nodes-from` lets today's generator drive an earlier release's nodes. Those who only watch have threads of their own, and search is awake.
+`bench election --desks N` chooses the load, and `--nodes-from` lets the present generator drive an earlier release's nodes. Those who only watch have threads of their own, and search is awake.
 
 ## The problem
 

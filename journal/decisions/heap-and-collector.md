@@ -32,7 +32,7 @@ The logs also showed marking that was started by loading classes, so the metaspa
 
 From that table we chose generational Shenandoah, and shipped it for a quarter of an hour ([the patch](heap-and-collector-shenandoah.patch.txt)). **That was a wrong guess.**
 On a quiet machine of 32 cores, each triple of one cluster then had another collector, all with 1,500 MB and the concurrent threads at nice 19. The load was
-`election --case desks --desks 5 --nodes 9 --cores-per-node 2`, for 70 s after 35 s of warm-up, on a trial of [the beat](the-beat.md) without the day's other changes.
+`election --case desks --desks 5 --nodes 9 --cores-per-node 2`, for 70 s after 35 s of warm-up, on a trial of [the beat](the-beat.md) without the other changes that were then under way.
 The figures are the nodes' own histograms, in two runs. The generator was 2.4 and 2.6 ms late.
 
 | Collector | Its CPU, % of a core | Paused, % | Longest pause, ms | Saves over 20 ms, % | Over 50 ms, % | Waits for the core over 20 ms, % |

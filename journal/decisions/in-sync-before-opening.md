@@ -56,6 +56,7 @@ The timers show nothing there, since it has 102 shards a node and no empty disk.
 | After | 2.1 | 5.6, 6.3, 6.2 | 6.0, 6.9, 5.6 |
 
 The slowest node got slower in two seeds of three.
+
 ## Wrong guesses
 
 - We blamed the shedder, whose gap reaches 1.5 s during the start, and [turned it off](in-sync-before-opening-no-gap.patch) for that time. The same figure lengthens the wait for a third vote. Without it nodes asked for three times as many pledges.

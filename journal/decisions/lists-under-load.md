@@ -38,7 +38,7 @@ So it never caught up, and no story ever got a row to keep. Each question then r
 ## What each change gained
 
 All runs are `bench election --case desks --desks 5 --characters 200000 --nodes 9 --processes 3`. The first is one run of 70 s under a profiler. The others are 45 s each, on a quiet machine of 32 cores, with
-[different settings of the JVM](../runs/five-desks-tail.md), so a cell gives their range. Lists include the warm-up's, about a hundred in all. The last row also has that day's savings on the core thread.
+[different settings of the JVM](../runs/five-desks-tail.md), so a cell gives their range. Lists include the warm-up's, about a hundred in all. The last row also has savings on the core thread that were made at the same time.
 
 | | Runs | `search-list`, % of a core | `search-index`, % | Allocated for each key, kB | List p50, ms | Partial lists |
 | --- | --: | --- | --- | --- | --- | --- |

@@ -90,7 +90,7 @@ The real page, with a story of 109,000 characters and nobody else typing, at ten
 | The page's thread, ms of processor for each key | 31.7, 27.2 | 28.9, 27.6 |
 
 So neither is seen to be slower. `bench browser --scale 0.3 --nodes 3` ran on real nodes and ended with the cluster's text. At a load average of 136, fifteen backlogs of 12,000 edits were saved in 2.2 s and shown in 10.5 s, and the worst key took 1.6 s.
-No quiet machine has run it yet.
+No quiet machine had run it then. [A later entry](pages-as-they-come.md#the-browser) has the first such timing.
 
 ## Wrong guesses
 

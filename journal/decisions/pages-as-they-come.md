@@ -88,7 +88,7 @@ Processor times are from the busy machine, for the same story.
 | An image of the whole history and its order (worked out only) | About 20 | Over 5 | It loses on any line below 250 Mbit/s. |
 
 The snapshot is the only design that would reach 50 ms. But the history must still come, be read and be compared, so a crowd's total work rises. And until it has come, a key may build on steps
-that its laptop could not return after a restore, so R8 needs a new argument, and compaction, rebases and HTML each need a state with no history. We did not want to land that late in a round.
+that its laptop could not return after a restore, so R8 needs a new argument, and compaction, rebases and HTML each need a state with no history. We did not want so large a change so close to a release.
 
 ## What failed, and wrong guesses
 

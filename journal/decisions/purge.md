@@ -4,7 +4,7 @@ A purged story is deleted, and its sign-offs are blanked where they lie, in a fo
 
 ## The problem
 
-Somebody who tried 0.3.0 as a buyer deleted a name, killed the item and archived the story, as the manual said. A new customer's feed still had the name in three headlines, and it stayed on three disks and at the follower.
+An independent tester, who tried 0.3.0 as a buyer would, deleted a name, killed the item and archived the story, as the manual said. A new customer's feed still had the name in three headlines, and it stayed on three disks and at the follower.
 
 The story's own edits are the easy part. Headlines and reasons are also in the story's ledger and in volumes of the feed's log. A volume is shared by all stories, its positions are customers' cursors, and its homes compare checksums of its contents.
 
@@ -24,7 +24,7 @@ The seal also has the old weight, because a volume is full by weight. Without th
 
 ## Which sign-offs
 
-My first plan was to list them in the order, by time and by proving their versions against the successor. A correction that was on its way would then have lost its headline, and a long version is stored only as a hash, which proves nothing.
+Our first plan was to list them in the order, by time and by proving their versions against the successor. A correction that was on its way would then have lost its headline, and a long version is stored only as a hash, which proves nothing.
 Now a sign-off names the story that its words came from. That needs no list and no clock, and the filter also catches one that arrives late. Older records name none, so they go with any purge in their line.
 
 ## The story itself
@@ -40,7 +40,7 @@ Compacting only the story's ranges would be cheaper, but would miss a volume of 
 ## `grep`
 
 Looking at the text with its tombstones misses a name that was mistyped and corrected. Skipping tombstones freely finds any name in a long deleted passage. So it replays.
-I expected one replay with insertions first to find every past text. A test against all past texts failed at its first seed: keys merge into one edit, and stamps do not order two people's keys within a burst. It now looks after every key, and replays twice. That is exact for one author, and for edits over ten seconds apart.
+We expected one replay with insertions first to find every past text. A test against all past texts failed at its first seed: keys merge into one edit, and stamps do not order two people's keys within a burst. It now looks after every key, and replays twice. That is exact for one author, and for edits over ten seconds apart.
 
 ## The oracle
 

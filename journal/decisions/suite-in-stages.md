@@ -44,7 +44,7 @@ of a machine at a load average of 30 to 75. Its host stole up to a third of the 
 | Real processes and a browser | not reached | 12.2 | 5.0 |
 | Minutes in all, with the build | stopped at 22 | 23.2 | 11.5 |
 
-The third try passed its 1,816 tests, and is what we kept. The first two each met tests that the day's changes had broken.
+The third try passed its 1,816 tests, and is what we kept. The first two each met tests that other changes had just broken.
 
 - Vitest's `--exclude` does not reach a project, so the first try ran the files that it meant to leave out.
 - Leaving out the slowest scenes failed, since three more slow ones were written within the hour. The core now lists the scenes that it takes.

@@ -36,13 +36,13 @@ That deleted the guesses about whether two pieces read as one figure, whether a 
 | `restored-rows.test.ts` | 3,000 restores a seed | Found one fault on seed 1 and one on seed 13. Then passed on five seeds. |
 | Four of the grid's browser tests on the code before it | | All four failed |
 
-That test once typed into the row that it had clicked before. Its helper had scrolled the next row under the resting pointer by script, and the page aims a press at what was there half a second earlier unless the wheel has turned.
-We read that cause from the code, and did not stage it. The helper now sends a wheel event, and the next run passed.
+`two-in-a-table.test.ts` once typed into the row that it had clicked before. Its function for clicking a cell had scrolled the next row under the resting pointer by script, and the page aims a press at what was there half a second earlier unless the wheel has turned.
+We read that cause from the code, and did not stage it. That function now sends a wheel event, and the next run passed.
 
 The grid and undo's rule together added about 2,500 lines of source and deleted about 500.
 
 We measured the page's processor time for a key in a story of two million characters, once each, on a machine with twice as much work as cores. In prose it was 24.6 ms before and 29.8 ms after,
-and in a table of 500 rows 51.3 and 49.4 ms. The later build also had that day's other changes to the page. One such pair settles nothing, and it was not repeated.
+and in a table of 500 rows 51.3 and 49.4 ms. The later build also had other changes to the page. One such pair settles nothing, and it was not repeated.
 
 ## What failed on the way
 

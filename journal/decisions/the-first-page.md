@@ -1,6 +1,10 @@
 # The first page
 
-Twelve stories fit at 1280 by 720, since the filters fold away. An independent tester counted eleven at 1366 by 657, which is a small laptop less its browser's bars. A row says why it awaits the user, and shows an embargo that is still ahead.
+The first page folds its filters away, so that twelve stories fit at 1280 by 720. A row says why it awaits the user, and shows an embargo that is still ahead.
+
+## The problem
+
+An independent tester found that the list fitted four stories on a screen. After the change, a tester counted eleven at 1366 by 657, which is a small laptop less its browser's bars.
 
 ## Filtering by what has gone out
 

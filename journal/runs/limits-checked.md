@@ -10,7 +10,7 @@ And would another design get round it? This was reasoning only: nothing was run.
 | A PUT can put a colleague's words in another row. | Holds. The same bytes have two meanings. The proof does not excuse a poor guess where one meaning is far likelier, so the card is needed. |
 | A key that is typed while a script's write is being saved is merged with it. | Holds for a key that is not yet saved, since no node need have heard of it, and it may not be refused. |
 | A write that only a dead node has can appear when that node returns. | **Fails.** The proof assumes that one node accepts a write alone. If a write counted only once two homes had accepted it against the text that it named, a key that was saved meanwhile would void it. |
-| A robot uses up its share of a story. | Holds. The brief requires permanent ids and delete markers, so any finite budget ends. It says nothing for this budget's size. |
+| A robot uses up its share of a story. | Holds. The requirements demand permanent ids and delete markers, so any finite budget ends. They say nothing for this budget's size. |
 | Select all and Delete take a word that has just arrived. | Holds. The page has only keys and times, and those are the same. |
 | Keys that neither a disk nor a node will take can be lost in a crash. | Holds, given that a laptop shows its own keys at once (promise 11). The 900 ms are a choice, and no part of the limit. |
 | A cut-off node shows a revoked admin its status and its own copies. | Holds, since `?copy=local` must ask no other node. |
@@ -39,7 +39,7 @@ Each of the nine entries that remain in limits.md was a listed bug of the first 
 ## A third reading
 
 An independent tester, who wrote none of the product or these proofs, tried to refute five more for release 0.4.0. The questions were the same.
-A premise counted only if the brief, a promise or the published interface demands it. What the present design happens to do did not count.
+A premise counted only if a requirement, a promise or the published interface demands it. What the present design happens to do did not count.
 Two of the five were narrower than the bugs that they were offered for.
 
 | Entry | What was tried against it | Verdict |

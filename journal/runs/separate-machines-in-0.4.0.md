@@ -9,7 +9,7 @@ One machine of 32 cores can drive five desks at most, and the full-size fault ru
 2. What does a rack's loss of power cost under that load?
 3. Do copies match within five seconds at full size after a blackout or a lost disk, now that a home [catches up by bytes](../decisions/catching-up-by-bytes.md)?
 
-The smallest cluster for these is the brief's 30 nodes, with four cores each because the network takes about as much CPU as the node. Ten load machines of eight cores were just too few for a valid run, so there are twelve.
+The smallest cluster for these is the target's 30 nodes, with four cores each because the network takes about as much CPU as the node. Ten load machines of eight cores were just too few for a valid run, so there are twelve.
 
 The machines' network is a tunnel, which took 0.7 to 1 core on each node. Their hosts withheld between 1% and 43% of a node's processor time, and up to 58% of a load machine's.
 So every figure here is worse than a real rack would give, and the floor shows by how much.

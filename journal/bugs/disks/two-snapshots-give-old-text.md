@@ -19,7 +19,7 @@ in both. So each node answers alike in both, and "not now" in the first run is "
 
 **May the second run wait for an operator?** No. Nothing is lost in it, and nodes have only crashed and
 restarted. The agency's brief requires all copies to match within five seconds of that, and the same command must
-restart a node whatever its folder holds (promises 2, 7 and 14). The brief asks a saved edit to survive
+restart a node whatever its folder holds (promises 2, 7 and 14). The requirements ask a saved edit to survive
 one crash, and the first run has two lost disks.
 
 | Other witness | Why it does not close the case |
