@@ -912,3 +912,43 @@ Every new rule held, and each break is of an old one.
 One run at 8bfc6dbc had `late-stops`, `split-triples` and `paused-deliverers`, with six nodes and 12 laptops on three cores of an overloaded machine.
 Promises 19 and 32 held, but no stop met an embargo's end. **Promise 21 was broken**: three PUTs got only 503 or no answer for three minutes.
 The two that we looked at began before any fault, and later PUTs of their story succeeded. Nothing was lost. We did not trace it, or repeat the run.
+
+## The first runs on 0.4.0, at 50b17c63
+
+**No saved edit was lost, but a customer whose URL was taken away lost kills.** The check itself had four flaws, and no default run got to its end.
+An independent tester ran all of these on nine cores of a shared machine, of which a hypervisor withheld at most 4% in any round. The check needs more, so the times say little.
+
+| Seed | Part | Nodes | Laptops | Rounds | Edits | Busy in calm, % | Slowest match, s | Broken | End |
+| --: | --- | --: | --: | --: | --: | --: | --: | --- | --- |
+| 3924 | Whole | 6 | 200 | 4 of 64 | 78,058 | | 6.4 | 7 | A flaw of the check |
+| 3924 | `MACHINES` | 6 | 200 | 37 | 332,125 | 93 | 12.3 | 7, 14, 32, F2, N81 to N83 | Stopped in the second restore, for a flaw of the check |
+| 5716 | Share 1, `PAUSES=3` | 6 | 40 | 14 of 34 | 66,936 | | 23.1 | 7, 14, 18, 32 | Stopped as too slow |
+| 5716 | Share 2, `PAUSES=3` | 6 | 40 | 15 of 34 | 72,657 | | 18.0 | 7, 32 | Stopped as too slow |
+| 16367 | Chosen rounds, and both restores | 6 | 60 | 15 | 38,946 | 81 | 6.7 | 7, **32**, N97 | Finished |
+| 28465 | `url-taken-away` | 3 | 12 | 2 | 688 | | 0.1 | **32** | Finished |
+
+The two shares ran together, and kept the cores 98 to 100% busy. A build shared the cores with rounds 21 to 25 of `MACHINES`, which had its slowest match then.
+
+**The loss.** The changelog says that a customer whose URL is taken away misses no kill, and nothing had checked that. In the new round `url-taken-away`, one was never pushed a correction and a hold.
+An earlier deliverer had claimed a later revision for "all customers but these", and had listed only customers with a URL. Reading that code showed a worse case, which we then staged on three nodes with no fault.
+A receiver answered 503, its 20 items were killed, and its URL was taken away and given back. In three turns it got 2, 4 and 3 of the 20 kills.
+Until the deliverer noticed that the URL had gone, each permit told it to leave the kill out, and the saved place moved on. The round now owes its customer a kill at that moment too.
+
+**The times.** Copies matched late in 11 of the 37 rounds of `MACHINES`, with the cores 94 to 100% busy. After a power cut all was saved and read in 6.6 s with one machine dead, and in 8.3 s with one disk empty.
+The lost site cost 2.69 s, where 2 are allowed. In share 1, keys waited up to 13.3 s in `one-stays-down`, and some reads got 503. We did not show that idle processors cure any of these.
+
+**The check's own flaws.**
+
+| What it reported | Cause | Change |
+| --- | --- | --- |
+| A page saw no event, which ended the run | The editor now refuses a click on a word that a colleague has just deleted, and drops its events. We infer that from the code, since the record has nothing of the click. | A refused click needs a notice and a changed text, and the next key must be refused (N99). That held three times in seed 16367. |
+| N81 to N83, in the second restore | Commands were given the first restored cluster's host names. | Each cluster has its own file of names. |
+| N81: a search missed four of six stories after `confirm` | It read only the first 50 rows, and each member had about 57 stories. In seed 16367 the same stories were in rows 26 to 38, at the end of the list. | It reads every page, before `confirm` too. |
+| 32: a release was never pushed | The receiver turns down one push in fifty, and the seed's draws 424, 425 and 427 fit three refusals of this one. The manual then lets it give way. | No push is turned down three times. The judge is unchanged. |
+| 32: killed words got 410 and not 404 from a customer that had not bought them, five times | A node that cannot read the customers' records still knows of the kill. The manual had both rules, and now says which wins. | **A new excuse**, only for killed words, and only within 5 s of a node's lacking two racks. One of the five came 5.01 s after a restart, and is still reported. |
+| 32: a release gave way to its hold, but the correction between them was pushed | The records' homes came back between the two. The manual allows that, and the judge wants the hold to come next. | None |
+| 18: a correction was refused with no cause | Its rival had no answer yet when we stopped the run. | None |
+| N97 | The new request had the wrong shape. | Mended |
+
+**What the check gained.** N93 to N99 are new, with the rounds `url-taken-away`, `bulk-import` and `slow-node`. A 422 is now excused if the request had `onlyItem` and a rival was taken, which the check never sent before.
+The copy off site is restored with `--keep-customers-tokens`. `--doctor` caught the 11 new spoilings, and the older ones were not tried again.
