@@ -1,6 +1,6 @@
 # A manual in four folders
 
-The manual is in four folders, for those who use, operate, integrate and maintain Quillhouse, and each topic stands once. **It is only a tenth shorter, where we aimed at half.**
+The manual is in four folders, for those who use, operate, integrate and maintain Quillhouse, and each topic stands once. **The aim of half its size is missed.** The move made it a tenth shorter, and putting it into plain sentences then took back much of that.
 
 ## The problem
 
@@ -23,4 +23,22 @@ The protocols, the encoding, the tests' and the benchmarks' pages were moved and
 
 ## Keeping it true
 
-`KnownIssuesTest` holds the one list of bugs to the tests that are expected to fail, in both directions. `DocumentLinksTest` now checks headings as well as files. No newcomer has yet read the new pages.
+`KnownIssuesTest` holds the one list of bugs to the tests that are expected to fail, in both directions. `DocumentLinksTest` now checks headings as well as files.
+
+## A newcomer's reading
+
+A reader who was new to the project then read every page but the performance figures, and rewrote the sentences that it could follow only by reading the code.
+It began with the four pages that had only been moved. The laptops' protocol gained an example exchange and a heading for each job, the benchmarks became one table, and the glossary gained a dozen words that pages had used without defining them.
+
+WORDS
+
+We had expected that reading to find repeats to cut, and it found almost none. The pages were hard because they were too short: most rewrites put back a subject or a reason.
+
+It also found these errors:
+
+- The page on sizing still gave the balancer's old limit of 25,000 laptops, where the shipped file allows about 130,000.
+- The page on importing sent readers to the installation page for backups.
+
+An independent tester found a third. The page on delivery said that every URL gets 503 while the customers' records are out of reach, but killed words get 410.
+
+The rules of replication after R11 are still hard to read. They are plainer now, but most of their clauses have no example of their own.
