@@ -28,9 +28,15 @@ The protocols, the encoding, the tests' and the benchmarks' pages were moved and
 ## A newcomer's reading
 
 A reader who was new to the project then read every page but the performance figures, and rewrote the sentences that it could follow only by reading the code.
-It began with the four pages that had only been moved. The laptops' protocol gained an example exchange and a heading for each job, the benchmarks became one table, and the glossary gained a dozen words that pages had used without defining them.
+It began with the four pages that had only been moved. The laptops' protocol gained an example exchange and a heading for each job, the benchmarks became one table, and the glossary gained about twenty words that pages had used without defining them.
 
-WORDS
+| Part | Words before | Words after |
+| --- | --: | --: |
+| The laptops' protocol | 3,040 | 3,720 |
+| The encoding | 2,950 | 3,220 |
+| Testing | 2,790 | 3,010 |
+| The benchmarks | 2,070 | 2,610 |
+| All of `docs`, which had grown since the move | 62,200 | 66,000 |
 
 We had expected that reading to find repeats to cut, and it found almost none. The pages were hard because they were too short: most rewrites put back a subject or a reason.
 
