@@ -149,6 +149,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The headline is shared text](decisions/shared-headline.md)
 - [Shedding a standing queue, by story](decisions/shedding-by-story.md)
 - [Keeping a cursor short](decisions/short-cursors.md)
+- [After a blackout the shedder's waits go, but the last node's long turns remain](decisions/short-turns-after-a-blackout.md)
 - [Short turns, and a crowd in slices](decisions/short-turns.md)
 - [Signing in, and being shut out](decisions/sign-in.md)
 - [A sign-off that sends only what was meant](decisions/sign-off-dialog.md)
@@ -683,6 +684,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [On full processors a kill misses its second (partly open)](bugs/five-seconds/a-kill-misses-its-second.md)
 - [A long past kept a short story from being read](bugs/five-seconds/a-long-past-kept-a-short-story-from-being-read.md)
 - [A rack that loses packets sometimes delayed a key](bugs/five-seconds/a-lossy-rack-delays-keys.md)
+- [A node that lost its shards as it started took no edits](bugs/five-seconds/a-node-without-shards-never-got-news.md)
 - [A page on a slow line never caught up](bugs/five-seconds/a-page-on-a-slow-line-never-caught-up.md)
 - [A paste on a slow line was sent five to eight times](bugs/five-seconds/a-paste-on-a-slow-line-was-sent-many-times.md)
 - [A read was forgotten when its node joined or left the shard](bugs/five-seconds/a-read-was-forgotten-when-its-shard-moved.md)

@@ -62,6 +62,7 @@ The [words](#words) that the entries share are at the end.
 | [A restore is a merge](decisions/a-restore-is-a-merge.md) | Laptops return anybody's original edits against receipts, so no word is ever made again. |
 | [Catching up by bytes](decisions/catching-up-by-bytes.md) | Three equal digests stand for three votes, so a returning node loads tens of stories and not thousands. |
 | [In sync before opening](decisions/in-sync-before-opening.md) | After a blackout, opens wait until the node has caught up. A typical node gains a second, and the last screen half of one. |
+| [Short turns after a blackout](decisions/short-turns-after-a-blackout.md) | A trace of 30 machines shows that the seconds are the last node's cold computing. Three waits are gone, and the five seconds are still missed. |
 | [The copier, reviewed](runs/the-copier-reviewed.md) | A check that needs no second fault found two lax rules in the model. Reading found one narrow gap in the code. |
 | [An unused move](decisions/an-unused-move.md) | A blackout during a move heals itself if the newcomer never voted. Nodes still do not run `recover` themselves. |
 | [Failover's states](decisions/failover-states.md) | Seven named states, replayed by both clients. The code is clearer, and no shorter. |
