@@ -31,17 +31,6 @@ public sealed interface ClusterReply extends Reply.ToNode {
   /// before a [Heartbeat] when it has changed, and is 0 on a new connection.
   record Fullness(int eighths) implements ClusterReply {}
 
-  /// Whether laptops should be sent to this node. It comes before a [Heartbeat] when it has
-  /// changed, and is [#WELL] on a new connection.
-  ///
-  /// @param sixteenths how much of its usual laptops the node wants, from 0 to 16
-  /// @param hasRoom whether it has time to spare for a slow node's laptops
-  /// @param isOverloaded whether it has lately had to slow its own
-  record Load(int sixteenths, boolean hasRoom, boolean isOverloaded) implements ClusterReply {
-    public static final int WHOLE = 16;
-    public static final Load WELL = new Load(WHOLE, true, false);
-  }
-
   /// Answers a [ClusterRequest.CountAudience]: so many laptops have the story open on this node.
   ///
   /// @param onAllNodes the same for the whole cluster, or 0 if that is not known

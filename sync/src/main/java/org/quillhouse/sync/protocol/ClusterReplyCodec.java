@@ -16,7 +16,6 @@ import org.quillhouse.sync.protocol.ClusterReply.Greeted;
 import org.quillhouse.sync.protocol.ClusterReply.Heartbeat;
 import org.quillhouse.sync.protocol.ClusterReply.Holds;
 import org.quillhouse.sync.protocol.ClusterReply.Listing;
-import org.quillhouse.sync.protocol.ClusterReply.Load;
 import org.quillhouse.sync.protocol.ClusterReply.Moved;
 import org.quillhouse.sync.protocol.ClusterReply.News;
 import org.quillhouse.sync.protocol.ClusterReply.Noted;
@@ -47,7 +46,6 @@ final class ClusterReplyCodec {
   private static final int AUDIENCE_SIZE = 43;
   private static final int NOTED = 44;
   private static final int COVERED = 45;
-  private static final int LOAD = 46;
   private static final int NEWS = 60;
   private static final int RANGE = 70;
 
@@ -79,11 +77,6 @@ final class ClusterReplyCodec {
         ValueCodecs.writeClocks(out, reading);
       }
       case Fullness(int eighths) -> begin(out, FULLNESS, eighths);
-      case Load(int sixteenths, boolean hasRoom, boolean isOverloaded) -> {
-        begin(out, LOAD, sixteenths);
-        out.writeBoolean(hasRoom);
-        out.writeBoolean(isOverloaded);
-      }
       case Moved(var placements) -> {
         out.writeByte(MOVED);
         writeList(out, placements, ValueCodecs::writePlacement);
@@ -152,7 +145,6 @@ final class ClusterReplyCodec {
       case CLOCKS -> new Clocks(in.readVarint(), ValueCodecs.readClocks(in));
       case NEWS -> new News(in.readVarint(), ValueCodecs.readClocks(in));
       case FULLNESS -> new Fullness(in.readInt());
-      case LOAD -> new Load(in.readInt(), in.readBoolean(), in.readBoolean());
       case STARTED -> new Started(in.readString(), in.readVarint());
       case SUMMARIES -> new Summaries(readList(in, ClusterReplyCodec::readSummary));
       case LISTING ->

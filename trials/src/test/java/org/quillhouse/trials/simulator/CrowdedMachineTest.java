@@ -14,7 +14,6 @@ import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 class CrowdedMachineTest {
   private final UncheckedCluster cluster = new UncheckedCluster(3, 512 << 20);
   private final Node node = cluster.servers.getFirst().node;
-  private int othersWaitMillis;
 
   @Test
   void aDesksUsualKeysAreNotHeldBackOrRefusedForAWaitThatTheyDoNotCause() {
@@ -26,19 +25,10 @@ class CrowdedMachineTest {
   }
 
   @Test
-  void manyKeysAreStillMergedWhenTheOtherNodesAreOverloadedToo() {
-    othersWaitMillis = 600;
-
+  void manyKeysAreStillMerged() {
     typeForFiveSeconds(300, 80);
 
     assertThat(node.meter(Meter.OFFER_GAP_MILLIS)).isGreaterThan(500);
-  }
-
-  @Test
-  void onANodeThatAloneIsSlowTheyAreMergedForAtMostFourTimesTheWait() {
-    typeForFiveSeconds(300, 80);
-
-    assertThat(node.meter(Meter.OFFER_GAP_MILLIS)).isBetween(240L, 320L);
   }
 
   @Test
@@ -114,8 +104,7 @@ class CrowdedMachineTest {
       }
       for (int turn = 0; turn < 10; turn++) {
         cluster.pass(10);
-        cluster.servers.forEach(
-            it -> it.node.onQueueingDelay(it.node == node ? waitMillis : othersWaitMillis));
+        node.onQueueingDelay(waitMillis);
       }
     }
     return laptops;

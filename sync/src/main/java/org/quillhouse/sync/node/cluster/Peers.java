@@ -6,14 +6,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Network;
 import org.quillhouse.sync.node.env.NodeContext;
-import org.quillhouse.sync.node.pacing.Pacing;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Fact;
 import org.quillhouse.sync.node.storage.GroupCommit;
@@ -24,7 +22,7 @@ import org.quillhouse.sync.protocol.ValueCodecs;
 
 /// The other nodes, and the list of the cluster's members, which is kept on disk. Any name has a
 /// [Peer], but only members have an address and are dialled.
-public final class Peers implements Pacing.OtherNodes {
+public final class Peers {
   private static final int SAME_SITE_MILLIS = 5;
 
   private final FailureDetector.Checks checks = new FailureDetector.Checks();
@@ -43,7 +41,6 @@ public final class Peers implements Pacing.OtherNodes {
   private long clocksWantedAsOfMillis;
   private List<Member> members = List.of();
   private long runningMillis;
-  private ClusterReply.Load ownLoad = ClusterReply.Load.WELL;
 
   Peers(NodeContext context, GroupCommit commit, Network network, Cluster cluster) {
     this.context = context;
@@ -91,35 +88,6 @@ public final class Peers implements Pacing.OtherNodes {
   public boolean mayRedirectTo(String name) {
     FailureDetector detector = detectorOf(name);
     return detector != null && detector.isPrompt() && distanceMillis(name) == 0;
-  }
-
-  /// What a node, which may be this one, last said of its load.
-  public ClusterReply.Load loadOf(String name) {
-    return name.equals(self.name()) ? ownLoad : get(name).load();
-  }
-
-  public void setOwnLoad(ClusterReply.Load load) {
-    ownLoad = load;
-  }
-
-  /// After a blackout every node is slow for some seconds, and not all in the same ones.
-  @Override
-  public boolean haveRoom() {
-    return !context.jointStart().isUnderWay()
-        && 2 * countAnswering(ClusterReply.Load::hasRoom) > reachable()
-        && fellows().stream()
-            .map(this::get)
-            .anyMatch(it -> it.isAnswering() && it.load().hasRoom());
-  }
-
-  /// One that does not answer counts, since an overloaded node may not.
-  @Override
-  public boolean areOverloaded() {
-    return 2 * countAnswering(load -> !load.isOverloaded()) <= members.size() - 1;
-  }
-
-  private long countAnswering(Predicate<ClusterReply.Load> test) {
-    return peers.values().stream().filter(it -> it.isAnswering() && test.test(it.load())).count();
   }
 
   /// The other two nodes of this one's triple, which hear from it all the time.

@@ -23,7 +23,6 @@ public final class Beat {
   private static final int FULL_MILLIS = 40;
   private static final int FULL_FROM_PERCENT = 90;
   private static final int FULL_UNTIL_PERCENT = 60;
-  private static final int ROOM_UNTIL_PERCENT = 80;
   private static final int BUSY_FROM_PERCENT = 60;
   private static final int BUSY_UNTIL_PERCENT = 25;
 
@@ -55,11 +54,6 @@ public final class Beat {
   /// slowness for a fault, since their pings and moves would add to its load.
   boolean isBusy() {
     return isBusy;
-  }
-
-  /// Whether the thread could take more laptops.
-  boolean hasRoom() {
-    return workMillis.perSecond() / 10 < ROOM_UNTIL_PERCENT;
   }
 
   /// A thread that has room only because all laptops are being slowed still counts as full.

@@ -14,10 +14,6 @@ import org.quillhouse.sync.protocol.Protocol;
 /// **A story's gap is in proportion to its laptops here**, so each story gets the same share of the
 /// node. The most crowded is slowed first, and the others only if that was not enough.
 ///
-/// **The gap is at most four times the wait, unless half the other nodes are overloaded too.** Most
-/// of a node's work is for keys that were typed elsewhere, so a long gap helps only if those merge
-/// as well. A slow machine's cure is its [ServingShare].
-///
 /// A gap helps only if there are many offers to merge. With few, the wait has another cause, such
 /// as a crowded machine, and must be ten times as long to count. For the node's thread.
 public final class LoadShedder {
@@ -33,7 +29,6 @@ public final class LoadShedder {
 
   private static final int FIRST_GAP_MILLIS = 100;
   private static final int MAX_GAP_MILLIS = 1_500;
-  private static final int MOST_WAITS = 4;
   private static final int MAX_BATCH_MILLIS = 500;
 
   /// Laptops hear of a queue much sooner than they are slowed, or they would take it for a fault.
@@ -55,7 +50,6 @@ public final class LoadShedder {
   private long busyUntilMillis;
   private long overloadedUntilMillis;
   private boolean isBusy;
-  private boolean areOthersOverloaded = true;
   private boolean hasFewOffers = true;
   private long delayMillis;
   private double smoothedMillis;
@@ -69,7 +63,7 @@ public final class LoadShedder {
     if (!isBusy) {
       return 0;
     }
-    double millis = Math.min(gapMillisPerLaptop * laptops, mostGapMillis());
+    double millis = Math.min(gapMillisPerLaptop * laptops, MAX_GAP_MILLIS);
     int least = Protocol.LEAST_GAP_MILLIS + (sampledAtMillis < overloadedUntilMillis ? 1 : 0);
     return Math.max(least, GRAIN_MILLIS * (int) (millis / GRAIN_MILLIS));
   }
@@ -82,11 +76,6 @@ public final class LoadShedder {
   /// Whether the node is not only busy, but has lately had more work than it could do.
   public boolean isOverloaded() {
     return longestGapMillis() > Protocol.LEAST_GAP_MILLIS;
-  }
-
-  /// Whether keys are held back for a queue that is still there.
-  boolean isShedding() {
-    return gapMillisPerLaptop > 0 && smoothedMillis > TARGET_DELAY_MILLIS / 2.0;
   }
 
   /// Whether even a story with one laptop is slowed.
@@ -125,7 +114,7 @@ public final class LoadShedder {
     if (gapMillisPerLaptop > 0) {
       double doublings = speedAt(smoothedMillis / targetMillis) * elapsedMillis / DOUBLING_MILLIS;
       gapMillisPerLaptop =
-          Math.min(gapMillisPerLaptop * StrictMath.pow(2, doublings), mostGapMillis());
+          Math.min(gapMillisPerLaptop * StrictMath.pow(2, doublings), MAX_GAP_MILLIS);
       gapMillisPerLaptop *= gapMillisPerLaptop * mostLaptops < GRAIN_MILLIS ? 0 : 1;
     } else if (wouldAGapHelp && stoodMillis >= STANDING_MILLIS) {
       gapMillisPerLaptop =
@@ -144,12 +133,6 @@ public final class LoadShedder {
     sampledSinceTick = true;
   }
 
-  private double mostGapMillis() {
-    return areOthersOverloaded
-        ? MAX_GAP_MILLIS
-        : Math.clamp(MOST_WAITS * smoothedMillis, FIRST_GAP_MILLIS, MAX_GAP_MILLIS);
-  }
-
   private int targetMillis() {
     // The average over seconds is too slow for an overload that has only just begun.
     boolean haveManyCome =
@@ -164,10 +147,6 @@ public final class LoadShedder {
     return times > 1
         ? Math.min(1, (times - 1) / (FULL_SPEED_FROM - 1))
         : -(1 - times) * (1 - times);
-  }
-
-  void setOthersOverloaded(boolean overloaded) {
-    areOthersOverloaded = overloaded;
   }
 
   /// The node is busy, whether or not a queue stands.

@@ -229,10 +229,6 @@ final class EditAdmission {
     return !holding.isEmpty();
   }
 
-  boolean hasPartsFrom(EditSender sender) {
-    return uploads.hasAnyFrom(sender);
-  }
-
   void forget(EditSender sender) {
     holding.remove(sender);
     uploads.forget(sender);

@@ -187,10 +187,6 @@ public final class PartialUploads {
     List.copyOf(upload.senders).forEach(sender -> detach(sender, upload));
   }
 
-  boolean hasAnyFrom(Sender sender) {
-    return !sentBy(sender).isEmpty();
-  }
-
   void forget(Sender sender) {
     List.copyOf(sentBy(sender).values()).forEach(upload -> detach(sender, upload));
   }

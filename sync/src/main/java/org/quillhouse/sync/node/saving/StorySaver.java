@@ -176,11 +176,6 @@ public final class StorySaver {
     admission.forget(sender);
   }
 
-  /// Whether `sender` is in the middle of a large transaction.
-  public boolean hasPartsFrom(EditSender sender) {
-    return admission.hasPartsFrom(sender);
-  }
-
   public void onFollowing() {
     passiveHome.onFollowing();
   }

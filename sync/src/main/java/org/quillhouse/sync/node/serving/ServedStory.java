@@ -10,7 +10,6 @@ import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.node.access.AccessRecord;
@@ -20,7 +19,6 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
-import org.quillhouse.sync.node.pacing.ServingShare;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.node.saving.StorySaver;
 import org.quillhouse.sync.protocol.Protocol;
@@ -184,31 +182,17 @@ public final class ServedStory {
 
   /// A better node than this one for a laptop that has the story open.
   Optional<String> nearerHome() {
-    List<String> homes = loaded.shard().placement().names();
-    // A slow home's stories must not overload the next one too.
-    Predicate<String> canBear =
-        home ->
-            peers.loadOf(home).hasRoom()
-                || isInShareOf(HomeAffinity.inOrder(loaded.id(), homes).getFirst());
+    int laptops = audience.laptops().size();
     return HomeAffinity.nearerHome(
-            loaded.id(),
-            context.name(),
-            audience.laptops().size(),
-            peers.members().size(),
-            homes,
-            home -> isInShareOf(home) ? laptopsIfReady(home) : OptionalInt.empty())
-        .filter(canBear);
-  }
-
-  private OptionalInt laptopsIfReady(String home) {
-    if (home.equals(context.name()) && sync.isInSync()) {
-      return OptionalInt.of(audience.laptops().size());
-    }
-    return peers.mayRedirectTo(home) ? upstreams.laptopsOn(home) : OptionalInt.empty();
-  }
-
-  private boolean isInShareOf(String node) {
-    return ServingShare.includes(peers.loadOf(node), loaded.id());
+        loaded.id(),
+        context.name(),
+        laptops,
+        peers.members().size(),
+        loaded.shard().placement().names(),
+        home ->
+            home.equals(context.name()) && sync.isInSync()
+                ? OptionalInt.of(laptops)
+                : peers.mayRedirectTo(home) ? upstreams.laptopsOn(home) : OptionalInt.empty());
   }
 
   /// Where a laptop of `user` that has the story open here should keep its standby, nearest first.
@@ -221,10 +205,6 @@ public final class ServedStory {
         isCrowd
             ? HomeAffinity.inOrder(user, peers.fellows())
             : HomeAffinity.inOrder(loaded.id(), homes);
-    Predicate<String> isSlow =
-        node -> !(isCrowd ? ServingShare.isWhole(peers.loadOf(node)) : isInShareOf(node));
-    return nodes.stream()
-        .sorted(Comparator.comparingLong(peers::distanceMillis).thenComparing(isSlow::test))
-        .toList();
+    return nodes.stream().sorted(Comparator.comparingLong(peers::distanceMillis)).toList();
   }
 }

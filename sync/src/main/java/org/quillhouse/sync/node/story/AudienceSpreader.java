@@ -4,27 +4,22 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.quillhouse.sync.node.cluster.Cluster;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.pacing.AudienceCensus;
 import org.quillhouse.sync.node.pacing.CrowdNodes;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
-import org.quillhouse.sync.node.pacing.ServingShare;
 import org.quillhouse.sync.node.serving.Audience;
 import org.quillhouse.sync.node.serving.LaptopSubscriber;
 import org.quillhouse.sync.node.serving.Steering;
 
-/// Steers the laptops of a story that has too many for [HomeAffinity], and those of a slow node.
-/// There are four rules:
+/// Steers the laptops of a story that has too many for [HomeAffinity]. There are three rules:
 ///
 /// 1. A crowd's typists belong on its homes, where a key takes the fewest messages.
 /// 2. Everybody belongs on the story's [CrowdNodes].
 /// 3. Among those, a node with far more than another passes it a quarter of the difference, as
 ///    after a failure.
-/// 4. Nobody is sent to a node whose [ServingShare] leaves their story out. Those who are there
-///    leave for a node that has room, until this one has room too.
 ///
 /// Each second, a node that serves such a story asks one other how many laptops it has: in turn the
 /// home that keeps the [AudienceCensus], and a node that it might pass some to. That node first
@@ -58,15 +53,6 @@ final class AudienceSpreader {
     Audience audience = story.audience();
     int here = audience.laptops().size();
     boolean isLarge = here >= LEAST_ON_GUEST || (here > 0 && audience.wasBatchedLately());
-    spread(story, here, isLarge);
-    // Last, because a peer's answer goes to the latest question about the story.
-    if (here > 0 && !cluster.peers().loadOf(context.name()).hasRoom()) {
-      relieve(story, isLarge);
-    }
-  }
-
-  private void spread(HostedStory story, int here, boolean isLarge) {
-    Audience audience = story.audience();
     if (!isLarge && !audience.hasCensus()) {
       return;
     }
@@ -97,46 +83,6 @@ final class AudienceSpreader {
     }
   }
 
-  /// Sends the story's laptops to a node with room, unless the story is in this node's share.
-  private void relieve(HostedStory story, boolean isLarge) {
-    String id = story.id();
-    int total = isLarge ? story.audience().census().total(now()) : 1;
-    boolean isSpread = total > HomeAffinity.MAX_LAPTOPS_ON_HOME;
-    Predicate<String> wants =
-        node -> isSpread ? wantsAll(node) : ServingShare.includes(cluster.peers().loadOf(node), id);
-    if (total == AudienceCensus.UNKNOWN
-        || wants.test(context.name())
-        || movableOf(story).isEmpty()) {
-      return;
-    }
-    List<String> nodes =
-        isSpread ? crowdNodes(story, total) : HomeAffinity.inOrder(id, homesOf(story));
-    List<String> takers =
-        nodes.stream()
-            .filter(wants.and(cluster.peers()::mayRedirectTo))
-            // From any later home, HomeAffinity would pass them on to the first.
-            .limit(isSpread ? nodes.size() : 1)
-            .filter(node -> cluster.peers().loadOf(node).hasRoom())
-            .toList();
-    if (!takers.isEmpty()) {
-      String taker = takers.get(context.random().nextInt(takers.size()));
-      // The answer need not be prompt, since it has waited for this node too.
-      ask(story, taker, _ -> sendSome(id, taker));
-    }
-  }
-
-  private void sendSome(String id, String taker) {
-    HostedStory story = stories.find(id);
-    if (story != null) {
-      List<Steering> movable = movableOf(story);
-      advise(movable, Math.max(MOST_TO_GATHER, movable.size() / 4), taker);
-    }
-  }
-
-  private boolean wantsAll(String node) {
-    return ServingShare.isWhole(cluster.peers().loadOf(node));
-  }
-
   /// The nodes that this one might pass laptops to. Homes are there twice if typists should go.
   private List<String> takersOf(HostedStory story) {
     int total = story.audience().census().total(now());
@@ -147,7 +93,7 @@ final class AudienceSpreader {
     if (total > HomeAffinity.MAX_LAPTOPS_ON_HOME && (isOutside(story, total) || hasMany(story))) {
       takers.addAll(crowdNodes(story, total));
     }
-    takers.removeIf(node -> !cluster.peers().mayRedirectTo(node) || !wantsAll(node));
+    takers.removeIf(node -> !cluster.peers().mayRedirectTo(node));
     return takers;
   }
 
