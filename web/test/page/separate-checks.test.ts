@@ -93,3 +93,31 @@ test("two clashes in one sentence, one after the other, stay closed though two e
 
   expect(CARD_STATUSES.map((status) => eli.cards(status).length)).toEqual([0, 0, 1]);
 });
+
+test.each([
+  ["not ", "Delete"],
+  ["not ", "Backspace"],
+  [" not", "Delete"],
+  [" not", "Backspace"],
+])(
+  "after ten people took %j with the %s key and that was checked, a change at either end of the sentence has an open card",
+  (cut, key) => {
+    const story = storyOf("He did not say that he will resign.");
+    const at = story.text.indexOf(cut);
+    const crowd = rivals(story, "c", 10, (each) => {
+      for (let left = cut.length - 1; left >= 0; left--)
+        each.splice(key === "Delete" ? at : at + left, 1, "");
+    });
+    const eva = new Reviewer("eva").receive(...crowd).check(true);
+
+    for (const word of ["[He|She]", "[resign|stay]"]) {
+      const ana = new Reviewer("ana").receive(story).rewrite(word);
+      const open = new Reviewer("late").receive(eva, ana).cards();
+
+      expect(
+        open.flatMap(({ steps }) => steps.map(({ author }) => author.user)),
+        word,
+      ).toContain("ana");
+    }
+  },
+);

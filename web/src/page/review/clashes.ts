@@ -20,7 +20,7 @@ import {
   view,
   type Window,
 } from "./reach";
-import type { Range } from "./sentences";
+import { LINE_BREAK, type Range } from "./sentences";
 import type { ShiftedLines } from "./shifted-lines";
 import { idOf, joined, rangesOn } from "./steps";
 import { changedSentences, type Fragment, hull, overlap, stands, type Weave } from "./weave";
@@ -214,10 +214,32 @@ function changedBy(part: Part, weave: Weave, kind: "own" | "merged"): Range[] {
   // The author's screen is read with what stood before the window. Otherwise "word." could be cut to the initial "d." by
   // an unaware edit in another paragraph, which `ClashSearch` would not have this one judged again for.
   const sentences = (shows: (each: Fragment) => boolean) =>
-    weave.sentences(shows, part.window, kind === "own" ? 0 : part.window.from);
+    widenedToCrowds(
+      weave.sentences(shows, part.window, kind === "own" ? 0 : part.window.from),
+      part.window,
+      (range) => weave.within(range).some((each) => shows(each) && LINE_BREAK.test(each.text)),
+    );
   const after = sentences((each) => stands(each, done));
   const before = sentences((each) => stands(each, overlap(each, part) ? undone : done));
   return changedSentences(before, after, part);
+}
+
+/**
+ * A sentence may go on beyond the crowded character that ends a window, so it reaches that character even across spaces.
+ * Otherwise a crowd that deleted the space between two words would hide each from the other.
+ */
+function widenedToCrowds(
+  sentences: Range[],
+  { from, to, crowds: [atStart, atEnd] }: Window,
+  hasBreak: (range: Range) => boolean,
+): Range[] {
+  if (!atStart && !atEnd) return sentences;
+  if (sentences.length === 0)
+    return atStart && atEnd && !hasBreak({ from, to }) ? [{ from, to }] : [];
+  return sentences.map((each, at) => ({
+    from: atStart && at === 0 && !hasBreak({ from, to: each.from }) ? from : each.from,
+    to: atEnd && at === sentences.length - 1 && !hasBreak({ from: each.to, to }) ? to : each.to,
+  }));
 }
 
 function stepsIn(fragments: readonly Fragment[], test: (time: number) => boolean): IdRange[] {

@@ -28,6 +28,8 @@ const CROWD = MAX_DELETIONS;
 export interface Window extends Range {
   /** Whether the reach was spent on either side. */
   readonly isCut: boolean;
+  /** Whether its first character is crowded, and whether its last is. */
+  readonly crowds: readonly [atStart: boolean, atEnd: boolean];
 }
 
 /** Whether a step at this time was made unaware of some edit of an `EditRun`. */
@@ -99,6 +101,7 @@ export class Reach {
    */
   windowOf(fragments: readonly Fragment[], index: number, now: number, reach: number): Window {
     let isCut = false;
+    const crowds: [boolean, boolean] = [false, false];
     const edge = (way: 1 | -1) => {
       let [at, room, isInGap] = [index, reach, true];
       for (let next = fragments[at + way]; next; next = fragments[at + way]) {
@@ -110,6 +113,7 @@ export class Reach {
         const { each, first, last, all } = this.costsOf(next, now);
         if (all >= room) {
           isCut = true;
+          crowds[way > 0 ? 1 : 0] = each === Infinity;
           const count = charactersWithin(room - (way > 0 ? first : last), each, next.size);
           const kept = [...next.text].slice(0, way > 0 ? count : next.size - count);
           return next.from + kept.join("").length;
@@ -120,7 +124,7 @@ export class Reach {
       return (fragments[at] as Fragment)[way > 0 ? "to" : "from"];
     };
     const [from, to] = [edge(-1), edge(1)];
-    return { from, to, isCut };
+    return { from, to, isCut, crowds };
   }
 
   /** The times of the steps that begin spans. A stretch lies in one span of each of its authors, so those are at its ends. */
