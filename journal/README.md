@@ -228,6 +228,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ## Unfinished work
 
+- [Built and taken out: laptops that leave a slow node](unfinished/leaving-a-slow-node.md)
 - [Not built: the review in a worker, and opening from a snapshot](unfinished/reviews-and-opens-on-laptops.md)
 
 ## Bugs

@@ -118,6 +118,7 @@ The [words](#words) that the entries share are at the end.
 | [The heap and the collector](decisions/heap-and-collector.md) | G1 in up to 1.5 GB beat Shenandoah and ZGC on nodes of two cores. |
 | [Background threads](decisions/background-threads.md) | They give way to keys by default. |
 | [Shedding by story](decisions/shedding-by-story.md) | Only a standing queue is shed. A bound on each turn made a full node collapse. |
+| [Leaving a slow node](unfinished/leaving-a-slow-node.md) | It cut the p99 fifteenfold on three nodes, made ten desks on 30 machines worse, and was taken out. |
 | [Right of way](decisions/right-of-way.md) | Overloaded nodes let a hold or a kill pass the typing. A lone one took 0.4 to 1.1 s; one a second still misses. |
 | [Rehearsing a failure](decisions/rehearsing-a-failure.md) | What happens in the 200 ms after a kill, a stall of the generator among it. No gain is shown yet. |
 | [A kill, traced](decisions/a-kill-traced.md) | A Java laptop took the end of its socket for a download, and held keys for 0.6 s. Collections and noticing still cost more than 25 ms. |

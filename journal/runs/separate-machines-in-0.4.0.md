@@ -73,7 +73,7 @@ The first is our first valid run of ten desks. **It misses 25 and 100 ms above t
 A hot key is seen only when the last watcher has it, so the same node probably set the median of 310 ms there too.
 
 We replaced that machine before the second run, but its successor lost 29% of its time too. In the 65 s before the fault, the seconds that we sampled had a saved p99 of 135 to 870 ms.
-So a cluster needs a rule for a node that alone is slow. One design is for each heartbeat to carry the node's gap, so that a node which has shed load for 3 s beside idle peers sends its laptops away gradually. It has not been built.
+So a cluster needs a rule for a node that alone is slow. One design is for each heartbeat to carry the node's gap, so that a node which has shed load for 3 s beside idle peers sends its laptops away gradually. We [built it, and took it out again](../unfinished/leaving-a-slow-node.md).
 
 ## Faults at full size again, at 102c1cc9
 
