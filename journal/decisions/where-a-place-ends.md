@@ -107,4 +107,32 @@ The old review failed four of its first six shapes on their few seeds, and the t
 
 The shorter reach is still tried first. So in a sentence of over 512 characters, two pairs of changes that are far apart can get two cards, the same two on every screen.
 That takes over 1,024 characters with no change between them. Different people can then check one each, and nothing asks for a check of both.
-With over 512 unseen authors at once, the index of who had seen what counts more as unseen, from a point that depends on the order. That can only add clashes, and no test has looked for a difference there.
+With over 512 unseen authors at once, the index of who had seen what counts more as unseen, from a point that depends on the order. That can only add clashes.
+
+## An independent tester's attempt
+
+The tester wrote a generator whose oracle shares no code with the review. It keeps its own record of who had seen what, and edits only inside fixed sentences. Two unaware edits of one sentence must both be in a card,
+and one must be open unless a single checker had both. Stories had up to 39 writers, checks by up to four people, Chinese, emoji and tabs. Nine screens had to agree, and in a third of the stories 0.3.0's review chose what each check listed.
+It ran on replicas, not in a browser, and its rows of cells had no table formatting.
+
+| What it found | Since | Outcome |
+| --- | --- | --- |
+| Two crowds in one sentence, each checked by another editor, left no open card | This change | The rule for checks of parts |
+| A card kept steps that a replaced clash no longer listed, so screens differed, in 2 of 421 stories | Seen only after this change | A clash covers an older one only if it has all its steps |
+| Ten people deleted "not " key by key, and an unaware change later in the sentence had **no card**. The crowded space ended its window, and a sentence leaves out its spaces. | This change | A window's outer sentence now reaches a crowded end. Before, 4 of 1,652 stories failed so, and afterwards none of 857. |
+| Two pairs of changes 3,000 characters apart, checked separately, left no open card | 0.3.0 | Given a test that failed |
+| With 520 unseen authors, one screen had a needless card | 0.3.0 | Given a test that failed |
+
+In 55 of those 857 stories, checking every open card opened one again, and a second check closed it. Of 711 checks by 0.3.0, 26 left a card open. Both fail closed.
+
+**The other fix for checks of parts** is in [the patch](where-a-place-ends.patch), against 7e7130e9: an edit that any check lists is judged again with the longer reach, and with no character crowded.
+It passed the same tests and 454 stories. But checking all cards after 50 backlogs of 400 scattered keys took 9.8 s of processor, against 0.08 s for the rule that was chosen, and after 120 overlapping cuts it had not ended in a minute.
+
+**Many rivals are dearer than the table above shows.** In a story of 2 million characters, 150 people deleted the same characters, and the review ran after each person. These are seconds of processor for all 150, in one run each on a busy machine.
+
+| Text | Characters that each deleted | Before | After | A reload, after |
+| --- | --: | --: | --: | --: |
+| Prose | 1 | 1.1 | 5.5 | 0.2 |
+| Prose | 10 | 1.3 | 15.7 | 0.4 |
+| One sentence | 1 | 0.6 | 7.2 | 0.3 |
+| One sentence | 10 | 1.3 | 42.3 | 0.5 |

@@ -1461,3 +1461,25 @@ Another independent reader ran nothing, and judged these.
 | `judge-wire.js` leaves two fields to `judge-takes.js` | Looser, and rightly so |
 
 The same reader found no way to break promises 22, 26 or 31 through keys that go ahead or the filed archivings, and found [one uncounted write](../bugs/quotas/keys-that-went-ahead-were-not-counted.md).
+
+## The changes from 50b17c63 to 92fe37a0, and three earlier ones
+
+An independent reader judged these by reading. Of the tests named, it ran only the review's.
+
+| Change | Verdict |
+| --- | --- |
+| `suggestion-oracle.test.ts` reads the screen for a second before it clicks | As strict. The oracle is the same, and never knew of the rule for a press on new words. `aimed-press.test.ts` checks such presses, on suggestions too. |
+| `refill.txt`, as 8a59657f recorded it | As strict, since it is still compared line for line. One `Compare` is gone, and another comes before the copy. Each source's digests are still compared with the copy once it has been made. |
+| The progress check in `cluster.test.ts` | It has not changed since a4432a86. The node was changed to meet it. |
+| `sweep.test.ts` | Stricter: all five shapes now have followers. Its generator moved to `turns.ts`, and draws the same. |
+| `long-sentence-cards.test.ts` | Stricter: its known bug is a test, with the same assertions. |
+| `every-edit.ts` applies the rule for checks of parts | As strict. It calls the product's function, so only `separate-checks.test.ts` checks that rule itself. |
+| `BenchmarksTest`, `LightLaptopsTest`, `failover-cases.txt` and both failover scenes | As strict. They gained arguments or cases. |
+| `CrowdedMachineTest`, `protocol-4.txt` | Changed, and changed back. |
+| `judge-wire.js` takes a second item as a cause of a 422 | As strict for every request that was sent before. Only the new ones with `onlyItem` have that cause, and a spoiler checks it. |
+| `confirm.js` looks through every page of a search | As strict after a confirmation, and stricter before one. |
+| `delivery.js` turns no push down three times | A slightly easier load, since the manual lets such a push give way. The judge is the same. |
+| `browser.js` lets a click be refused | It was an error of the harness. The click must now follow a change, and have a notice. |
+| `judge-delivery.js` allows 410 for killed words that were not bought | **Looser, and not restored.** The manual gained this exception to match the node, which could answer 503 there. No words are given away, only that an item is killed, and only near an outage. |
+
+The same reader read that span's changes to the nodes and laptops, and found no way to lose an edit in them. [The review's changes](../decisions/where-a-place-ends.md#an-independent-testers-attempt) had wrong answers.
