@@ -1081,6 +1081,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Junk in a story's history stops every PUT to it (partly open)](bugs/wire-scripts-and-backups/junk-stopped-every-put.md)
 - [A kill was refused because it followed withdrawn words](bugs/wire-scripts-and-backups/kill-of-withdrawn-words-refused.md)
 - [An item that was killed under embargo went out](bugs/wire-scripts-and-backups/killed-item-went-out.md)
+- [Kills that were lost with a customer's URL](bugs/wire-scripts-and-backups/kills-lost-with-a-url.md)
 - [One story that was too large to load failed every backup](bugs/wire-scripts-and-backups/large-story-failed-every-backup.md)
 - [A hold that was sent twice let withdrawn words out](bugs/wire-scripts-and-backups/late-attempt-undid-a-withdrawal.md)
 - [An item that was killed as its embargo ended reached only some customers](bugs/wire-scripts-and-backups/late-kill-reaches-only-some.md)

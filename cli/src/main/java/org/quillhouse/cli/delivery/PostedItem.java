@@ -64,7 +64,7 @@ final class PostedItem {
           permit.nextFor(customer).isPresent()
               && nowMillis - attempt.listedMillis() >= HOLD_WAIT_MILLIS;
       return Optional.of(
-          permit.isFinal() || holdsUpAHold
+          permit.isFinalFor(customer) || holdsUpAHold
               ? new Outcome.LeftOut(permit.nextFor(customer))
               : new Outcome.NotYet(PushPermit.VALID_MILLIS));
     } else if (isPast(customer, push)

@@ -12,16 +12,23 @@ import org.quillhouse.node.signoff.FeedRoutes;
 /// @param targets by the customers' names
 /// @param next the later revisions that are some customers' next, and can be posted now
 /// @param unclaimed those who are owed it, and must ask again as [Claim#ready]
-/// @param isFinal whether all other customers are to go without it. Otherwise they must ask again.
+/// @param isForNobody whether it is never to be posted, whatever the customers' records say
+/// @param decidedFor those who are to go without it unless they are targets. All others must ask
+///   again: their records are in doubt, or they have no URL just now, and may get one back.
 /// @param rivalRevisions for each target, the highest earlier one that another deliverer has
 ///   claimed, or 0. That one's permit may still be valid.
 public record PushPermit(
     Map<String, Target> targets,
     List<FeedRoutes.Push> next,
     Set<String> unclaimed,
-    boolean isFinal,
+    boolean isForNobody,
+    Set<String> decidedFor,
     Map<String, Integer> rivalRevisions) {
   public static final long VALID_MILLIS = 2_000;
+
+  public boolean isFinalFor(String customer) {
+    return isForNobody || decidedFor.contains(customer);
+  }
 
   public Optional<FeedRoutes.Push> nextFor(String customer) {
     return next.stream()

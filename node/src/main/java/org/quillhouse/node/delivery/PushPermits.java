@@ -47,7 +47,7 @@ public record PushPermits(SignOffStore store, Feed feed) {
     if (!signOffs.fateOf(id).equals(Optional.of(Fate.OUT))
         || (signOffs.isKilled(id)
             && signOffs.find(id).filter(it -> !it.kind().hasWords()).isEmpty())) {
-      return new PushPermit(Map.of(), List.of(), Set.of(), true, Map.of());
+      return new PushPermit(Map.of(), List.of(), Set.of(), true, Set.of(), Map.of());
     }
     CustomerRecords records = customers.run();
     Entitlement entitlement = records.entitlementTo(id, signOffs);
@@ -61,9 +61,10 @@ public record PushPermits(SignOffStore store, Feed feed) {
             .filter(it -> entitlement.signOff().revision() == 1 || claim.ready().contains(it))
             .toList();
     if (!ready.isEmpty()) {
-      // One who has not bought it yet is behind too, but a first release has nothing before it.
+      // One who has not bought it yet, or has no URL just now, is behind too. But a first release
+      // has nothing before it.
       List<String> behind =
-          namesOf(records.pushed().stream()).stream()
+          records.byName().keySet().stream()
               .filter(it -> entitlement.signOff().revision() > 1 && !ready.contains(it))
               .toList();
       boolean isAllBut = own.isEmpty() && behind.size() <= ready.size();
@@ -93,7 +94,8 @@ public record PushPermits(SignOffStore store, Feed feed) {
         targets,
         nextAfter(entitlement, signOffs, records),
         unclaimed,
-        records.isConfirmed(),
+        false,
+        records.isConfirmed() ? namesOf(records.pushed().stream()) : Set.of(),
         rivalRevisions);
   }
 

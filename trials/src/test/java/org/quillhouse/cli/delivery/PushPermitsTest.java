@@ -155,6 +155,41 @@ class PushPermitsTest {
   }
 
   @Test
+  void aKillStaysOwedToACustomerWhoseUrlIsTakenAway() throws Exception {
+    SignOffSummary kill = wire.sign(wire.next(SignOffKind.KILL, wire.sign(wire.release("toll"))));
+    takeUrlFrom("times");
+
+    assertThat(objectionTo("times", kill, 60_000)).containsInstanceOf(Outcome.NotYet.class);
+
+    buy("times", Customer.Purchase.EVERYTHING);
+    assertThat(objectionTo("times", kill, 60_000)).isEmpty();
+  }
+
+  @Test
+  void aKillStaysOwedToACustomerWhoseRecordIsGoneAfterAnAdminHasConfirmedTheOthers()
+      throws Exception {
+    SignOffSummary kill = wire.sign(wire.next(SignOffKind.KILL, wire.sign(wire.release("toll"))));
+    records.remove("times");
+
+    assertThat(objectionTo("times", kill, 60_000)).containsInstanceOf(Outcome.NotYet.class);
+  }
+
+  @Test
+  void aCustomerThatGetsItsUrlBackGetsACorrectionThoughOthersHaveHadALaterUpdate()
+      throws Exception {
+    SignOffSummary correction =
+        wire.sign(wire.next(SignOffKind.CORRECTION, wire.sign(wire.release("toll"))));
+    SignOffSummary update = wire.sign(wire.next(SignOffKind.UPDATE, correction));
+    takeUrlFrom("times");
+    assertThat(objectionTo("post", update, 0)).isEmpty();
+    buy("times", Customer.Purchase.EVERYTHING);
+
+    deliverer = new PostedItem(2, 2);
+
+    assertThat(objectionTo("times", correction, 0)).isEmpty();
+  }
+
+  @Test
   void anItemThatWaitsIsRememberedThroughAnyBacklogAndThenForgotten() {
     var items = new PostedItems();
     PostedItem waiting = items.openFor("times", "toll");
@@ -185,6 +220,11 @@ class PushPermitsTest {
   private void buy(String name, Customer.Purchase purchase, Customer.Past... earlier) {
     var terms = new Customer.Terms(name, purchase, "http://" + name, "ninjs");
     records.put(name, new Customer(terms, "", new FeedPlace("", FakeWire.NOON), List.of(earlier)));
+  }
+
+  private void takeUrlFrom(String name) {
+    var terms = new Customer.Terms(name, Customer.Purchase.EVERYTHING, "", "ninjs");
+    records.put(name, new Customer(terms, "", null, List.of()));
   }
 
   private Optional<Outcome> objectionTo(String customer, SignOffSummary it, long waitedMillis)
