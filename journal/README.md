@@ -225,6 +225,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The independent check, brought up to 0.4.0](runs/the-check-brought-up-to-0.4.0.md)
 - [The copier and two new rules, reviewed by somebody who wrote none of them](runs/the-copier-reviewed.md)
 - [Upgrading a used cluster, and first use](runs/upgrade-and-first-use.md)
+- [Where a key's time goes under ten desks](runs/where-the-time-goes.md)
 
 ## Unfinished work
 
