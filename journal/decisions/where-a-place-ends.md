@@ -103,11 +103,29 @@ The old review failed four of its first six shapes on their few seeds, and the t
   the merged sentence had no open card. Rule 4 had made that possible in a short sentence, and in a long one 0.3.0 has it too. The oracle could not see it, since all screens agreed. Hence the rule for checks of parts, and `separate-checks.test.ts`.
 - **That the oracle would find the rest.** It passed before anybody thought of nine rivals. Those came from asking what else depends on the order, and then 6 of 150 stories differed.
 
-## What is left
+## Two older faults, mended afterwards
 
-The shorter reach is still tried first. So in a sentence of over 512 characters, two pairs of changes that are far apart can get two cards, the same two on every screen.
-That takes over 1,024 characters with no change between them. Different people can then check one each, and nothing asks for a check of both.
-With over 512 unseen authors at once, the index of who had seen what counts more as unseen, from a point that depends on the order. That can only add clashes.
+**Two cards in one sentence.** The shorter reach was enough on both sides once it had found a clash. So two pairs of changes over 1,024 characters apart had cards that did not overlap, and two editors could check one each.
+Now each side keeps the longer reach unless an unaware step lies within the shorter on that side (`Room`). That step has a clash of its own, which goes on from there, so a sentence's clashes overlap and the rule for checks of parts applies.
+A crowd has unaware steps on both sides of nearly every key, so it still reads little. Two other ways were rejected on paper. Joining cards by the present text would let a later full stop close a card,
+and judging each closed card's outermost edits again needed a cache that any edit could spoil.
+
+**Over 512 unseen authors.** A blind spot lists 512 authors, and counted all that arrived after them as unseen. `StampSearch` now follows the stamps when the blind spot says no and some stamp on the way named a burst beyond its horizon.
+A story with at most 512 authors never asks it. A hostile writer can make a search as long as their own history, which has not been measured. `many-unseen-authors.test.ts` compares the answers with plain reachability.
+
+These are for the finished review against the one before all these changes, in three alternate runs. The backlogs are `web/run review 50 4000 200000`.
+
+| Work | Before | After |
+| --- | --- | --- |
+| A key as it arrives, six writers in prose, ms | 0.21, 0.24, 0.22 | 0.26, 0.24, 0.23 |
+| The same in one sentence of 6,000 characters, ms | 3.5, 3.8, 4.0 | 4.8, 3.7, 4.3 |
+| A key of a tally that 3 people type on one line, ms | 0.44, 0.40, 0.26 | 0.78, 0.72, 0.79 |
+| The same for 30 people, ms | 2.0, 1.7, 1.5 | 3.7, 3.5, 3.1 |
+| Scattered backlogs with no stops, s | 2.4, 2.6, 1.9 | 3.1, 2.6, 2.9 |
+| Scattered backlogs, s | 3.8, 3.8, 3.5 | 4.8, 4.0, 4.2 |
+| Backlogs as people type, s | 1.6, 1.7, 1.4 | 1.7, 1.7, 1.6 |
+
+**A live tally costs twice as much as it did.** Its profile has no one large part. Of the 100 long sentences that 0.3.0 had checked, 9 now open again, where 2 did before this step. The other two rows of that table are the same.
 
 ## An independent tester's attempt
 
@@ -120,8 +138,10 @@ It ran on replicas, not in a browser, and its rows of cells had no table formatt
 | Two crowds in one sentence, each checked by another editor, left no open card | This change | The rule for checks of parts |
 | A card kept steps that a replaced clash no longer listed, so screens differed, in 2 of 421 stories | Seen only after this change | A clash covers an older one only if it has all its steps |
 | Ten people deleted "not " key by key, and an unaware change later in the sentence had **no card**. The crowded space ended its window, and a sentence leaves out its spaces. | This change | A window's outer sentence now reaches a crowded end. Before, 4 of 1,652 stories failed so, and afterwards none of 857. |
-| Two pairs of changes 3,000 characters apart, checked separately, left no open card | 0.3.0 | Given a test that failed |
-| With 520 unseen authors, one screen had a needless card | 0.3.0 | Given a test that failed |
+| Two pairs of changes 3,000 characters apart, checked separately, left no open card | 0.3.0 | The longer reach on a side with no unaware step |
+| With 520 unseen authors, one screen had a needless card | 0.3.0 | `StampSearch` |
+
+After those two fixes, 1,695 more stories had no missed card and no two screens that differed.
 
 In 55 of those 857 stories, checking every open card opened one again, and a second check closed it. Of 711 checks by 0.3.0, 26 left a card open. Both fail closed.
 

@@ -132,3 +132,18 @@ test("when twelve people delete the same words, the order of arrival changes no 
     expect(late.receive(follower.check(true)).cards(), `seed ${seed}`).toEqual([]);
   }
 });
+
+test("no screen has a needless card after 520 authors who saw nobody", () => {
+  const lines = Array.from({ length: 520 }, (_, line) => `Line ${line} is `);
+  const sentence = `Polls close ${"and so on ".repeat(45)}at ten.`;
+  const first = new Reviewer("first").rewrite(`[|${sentence}\n${lines.join("\n")}\nThe end.]`);
+  const many = lines.map((line, at) =>
+    new Reviewer(`u${at}`).receive(first).rewrite(`${line}[|x]`),
+  );
+  const ana = new Reviewer("ana").receive(first).rewrite("Polls [|now ]");
+  const ben = new Reviewer("ben").receive(ana).rewrite("The [|very ]");
+  const cleo = new Reviewer("cleo").receive(ben).rewrite("at [|about ]");
+
+  expect(new Reviewer("early").receive(cleo, ...many).flagged(), "if they came last").toEqual([]);
+  expect(new Reviewer("late").receive(...many, cleo).flagged(), "needless cards").toEqual([]);
+});

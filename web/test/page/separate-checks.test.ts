@@ -2,6 +2,10 @@
 import { expect, test } from "vitest";
 import { CARD_STATUSES } from "../../src/page/review/review-annotations";
 import { Reviewer } from "./support/reviewer";
+import { Writing } from "./support/writing";
+
+const SEED = Number(process.env.SEED);
+const TIMES = Number(process.env.TIMES ?? 1);
 
 function storyOf(text: string): Reviewer {
   const first = new Reviewer("first");
@@ -121,3 +125,39 @@ test.each([
     }
   },
 );
+
+test("changes 3,000 characters apart in one sentence have an open card, if each end was checked without the other", () => {
+  const middle = "and so on ".repeat(300);
+  const first = new Reviewer("first").rewrite(`[|He did not say ${middle}he will never resign.]`);
+  const editorOf = (name: string, ...edits: string[]) => {
+    const writers = edits.map((edit, at) => new Reviewer(name + at).receive(first).rewrite(edit));
+    const editor = new Reviewer(name).receive(...writers);
+    expect(editor.cards(), "its own end").toHaveLength(1);
+    return editor.check(true);
+  };
+  const eva = editorOf("eva", "did [not |]", "[He|She]");
+  const eli = editorOf("eli", "will [never |]", "[resign|go]");
+
+  expect(new Reviewer("late").receive(eva, eli).cards(), "the whole sentence").not.toEqual([]);
+});
+
+test("wherever two teams change one long sentence, and however much, checks of one team each leave an open card", () => {
+  for (let seed = SEED; seed < SEED + 40 * TIMES; seed++) {
+    const writing = new Writing(seed);
+    const story = storyOf(`It said ${"and so on ".repeat(60 + writing.below(600))}at last.`);
+    const team = (name: string) => {
+      const spot = 10 + writing.below(story.text.length - 400);
+      return rivals(story, name, writing.pick([2, 2, 3, 10]), (each) => {
+        const spread = writing.pick([1, 20, 300]);
+        for (let edits = writing.pick([1, 1, 12]); edits > 0; edits--)
+          each.splice(
+            spot + writing.below(spread),
+            writing.below(4),
+            writing.pick(["k", " ", "and"]),
+          );
+      });
+    };
+
+    expect(openAfterChecksOf(team("a"), team("b")), `seed ${seed}`).not.toEqual([]);
+  }
+});

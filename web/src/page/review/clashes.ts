@@ -77,7 +77,7 @@ export function judge(run: EditRun, shifted?: ShiftedLines): Verdict[] {
         ? verdicts[index]
         : { own: part.own, clash: clashOf(run, weave, part, meet, shifted) },
     );
-    if (parts.every(({ window }, index) => verdicts[index]?.clash || !window.isCut)) break;
+    if (parts.every(({ window }, index) => verdicts[index]?.clash || !window.isShort)) break;
   }
   return verdicts;
 }
@@ -100,7 +100,7 @@ export interface Neighbours {
  */
 export function neighboursOf(run: EditRun, nearReach: number = REACHES[0]): Neighbours {
   const read = (reach: number) => {
-    const reading = run.read(reach);
+    const reading = run.read(reach, reach);
     const unsteady = reading.stretches.filter((each) => run.roleOf(each) !== "steady");
     const { fragments } = run.weave({ stretches: unsteady });
     return { ...reading, fragments, unaware: stepsIn(fragments, isUnaware) };

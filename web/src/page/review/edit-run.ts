@@ -8,7 +8,7 @@ import {
   type Step,
   type Way,
 } from "../../laptop";
-import { isOnScreen, Reach } from "./reach";
+import { isMet, isOnScreen, Reach, Room } from "./reach";
 import type { ReviewAnnotations, UnseenClaim } from "./review-annotations";
 import { CONTEXT, IN_ENDING, SPACE } from "./sentences";
 import { had, idOf, rangesOn, type StepSet, stepOf } from "./steps";
@@ -132,9 +132,9 @@ export class EditRun implements IdRange, Versions {
   }
 
   /** The stretches around `character`, to the ends of its sentences or until they hold the window of each of its edits. */
-  read(reach: number): Reading {
-    const before = this.#readBeyond("previous", reach);
-    const after = this.#readBeyond("next", reach);
+  read(reach: number, longer?: number): Reading {
+    const before = this.#readBeyond("previous", new Room(reach, longer));
+    const after = this.#readBeyond("next", new Room(reach, longer));
     const stretches = before.stretches.concat(this.#stretch, after.stretches);
     const needsContext = before.isCut && stretches.some(({ text }) => IN_ENDING.test(text));
     const context = needsContext ? this.#screenBefore(stretches[0] as AttributedText) : [];
@@ -151,19 +151,25 @@ export class EditRun implements IdRange, Versions {
   }
 
   /** Beyond the run's own stretch, no character costs a later key less than it costs the first. */
-  #readBeyond(way: Way, reach: number): Reading {
-    let [room, isInGap] = [reach, true];
+  #readBeyond(way: Way, room: Room): Reading {
+    let isInGap = true;
+    room.pass(this.#stretch.size);
     return readBeyond(this.#replica, this.character, way, this, (stretch, role) => {
       if (role === "steady") {
-        room -= stretch.size;
+        room.left -= stretch.size;
         isInGap = false;
       } else if (role === "varying") {
-        for (const fragment of this.#fragmentsOf(stretch)) {
-          room -= this.reach.costsOf(fragment, 0).all;
+        const fragments = this.#fragmentsOf(stretch);
+        for (const fragment of way === "next" ? fragments : fragments.toReversed()) {
+          if (room.mayShorten && isMet(fragment, 0)) room.shorten();
+          room.left -= this.reach.costsOf(fragment, 0).all;
           isInGap &&= !isOnScreen(fragment, 0);
         }
-      } else if (isInGap) room = reach;
-      return room > 0;
+      } else {
+        if (isInGap) room.renew();
+        room.pass(stretch.size);
+      }
+      return room.left > 0;
     });
   }
 

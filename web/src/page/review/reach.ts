@@ -10,8 +10,9 @@ import type { Range } from "./sentences";
 import { type Fragment, stands } from "./weave";
 
 /**
- * The longer reach is the rule's limit. The shorter is tried first, and is enough if it already finds a clash:
- * a tally that 150 people type on one line would otherwise cost milliseconds a key.
+ * The longer reach is the rule's limit. The shorter is tried first on each side that has an unaware step within it,
+ * and is enough if it finds a clash: a tally that 150 people type on one line would otherwise cost milliseconds a key.
+ * That step's own clash goes on from there, so all the clashes of one sentence overlap.
  */
 export const REACHES = [512, 8_192] as const;
 
@@ -26,8 +27,8 @@ const CROWD = MAX_DELETIONS;
 
 /** The characters within an edit's reach. */
 export interface Window extends Range {
-  /** Whether the reach was spent on either side. */
-  readonly isCut: boolean;
+  /** Whether the shorter reach ended it on either side. */
+  readonly isShort: boolean;
   /** Whether its first character is crowded, and whether its last is. */
   readonly crowds: readonly [atStart: boolean, atEnd: boolean];
 }
@@ -75,6 +76,47 @@ export function charactersWithin(room: number, costOfEach: number, size: number)
   return Math.max(1, Math.min(size, Math.ceil(room / costOfEach)));
 }
 
+/** What is left of the reach on one side of an edit. It is the longer, until an unaware step is met within the shorter. */
+export class Room {
+  left = 0;
+  isShort = false;
+  /** How much longer the one is than the other. */
+  #slack = 0;
+  #longer = 0;
+  #unsure = 0;
+
+  constructor(shorter: number, longer: number = REACHES[1]) {
+    this.reset(shorter, longer);
+  }
+
+  reset(shorter: number, longer: number = REACHES[1]): void {
+    this.#longer = longer;
+    this.#slack = longer - shorter;
+    this.renew();
+  }
+
+  renew(): void {
+    this.left = this.#longer;
+    this.isShort = false;
+    this.#unsure = 0;
+  }
+
+  /** For a reading that several edits share: so many characters have been passed that some of them pay for, and others not. */
+  pass(characters: number): void {
+    this.#unsure += characters;
+  }
+
+  /** Whether an unaware step on the next character would be the first, and within the shorter reach. */
+  get mayShorten(): boolean {
+    return !this.isShort && this.#slack > 0 && this.left - this.#unsure > this.#slack;
+  }
+
+  shorten(): void {
+    this.left -= this.#slack;
+    this.isShort = true;
+  }
+}
+
 /** Spends reaches on the fragments of one run's weaves. */
 export class Reach {
   readonly #beginsSpan: (step: Step) => boolean;
@@ -100,31 +142,33 @@ export class Reach {
    * of those in its gap renews the reach, so a part has the same window from whichever of its characters it is read.
    */
   windowOf(fragments: readonly Fragment[], index: number, now: number, reach: number): Window {
-    let isCut = false;
+    let isShort = false;
     const crowds: [boolean, boolean] = [false, false];
     const edge = (way: 1 | -1) => {
-      let [at, room, isInGap] = [index, reach, true];
+      const room = new Room(reach);
+      let [at, isInGap] = [index, true];
       for (let next = fragments[at + way]; next; next = fragments[at + way]) {
         at += way;
         if (next.labels.includes(now)) {
-          if (isInGap) room = reach;
+          if (isInGap) room.renew();
           continue;
         }
         const { each, first, last, all } = this.costsOf(next, now);
-        if (all >= room) {
-          isCut = true;
+        if (room.mayShorten && isMet(next, now)) room.shorten();
+        if (all >= room.left) {
+          isShort ||= room.isShort;
           crowds[way > 0 ? 1 : 0] = each === Infinity;
-          const count = charactersWithin(room - (way > 0 ? first : last), each, next.size);
+          const count = charactersWithin(room.left - (way > 0 ? first : last), each, next.size);
           const kept = [...next.text].slice(0, way > 0 ? count : next.size - count);
           return next.from + kept.join("").length;
         }
-        room -= all;
+        room.left -= all;
         isInGap &&= !isOnScreen(next, now);
       }
       return (fragments[at] as Fragment)[way > 0 ? "to" : "from"];
     };
     const [from, to] = [edge(-1), edge(1)];
-    return { from, to, isCut, crowds };
+    return { from, to, isShort, crowds };
   }
 
   /** The times of the steps that begin spans. A stretch lies in one span of each of its authors, so those are at its ends. */

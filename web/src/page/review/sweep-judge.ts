@@ -203,12 +203,12 @@ export class SweepJudge {
     for (let key = 0; key < unsettled; key++) this.#isSettled[key] = 0;
     for (const reach of REACHES) {
       if (!reading.read(run, row, reach)) return false;
-      if (!reading.hasUnaware && !reading.isCut) break;
-      for (let step = run.from; step < run.to && reading.hasUnaware; step++) {
+      if (!reading.hasUnaware) break;
+      for (let step = run.from; step < run.to; step++) {
         const key = step - run.from;
         if (this.#isSettled[key]) continue;
         this.#findPart(this.#fragmentOf(row, touch, step), 2 * key, reach);
-        if (!this.#fileClash(2 * key) && reading.isCut) continue;
+        if (!this.#fileClash(2 * key) && reading.isShort) continue;
         this.#isSettled[key] = 1;
         unsettled--;
       }
@@ -234,7 +234,7 @@ export class SweepJudge {
         if (steps[at + 2] === 0) this.#isDone[steps[at + 1] as number] = 1;
       for (let at = 0; mayBeShifted && at < this.#stepsEnd; at += 4)
         if (this.#isShifted(whole(), steps[at] as number)) return false;
-      if ((reading.hasUnaware && this.#fileClash(0)) || !reading.isCut) break;
+      if ((reading.hasUnaware && this.#fileClash(0)) || !reading.isShort) break;
     }
     return true;
   }

@@ -10,7 +10,7 @@ import {
   UNAWARE_TO,
 } from "./awareness";
 import type { EditRun } from "./edit-run";
-import { charactersWithin, SPAN_COST } from "./reach";
+import { charactersWithin, Room, SPAN_COST } from "./reach";
 import { CONTEXT, hasFirmEnd, kindOf, LOOK_BEHIND, Unit } from "./sentences";
 
 /** `EditRun`'s times, doubled so that they are integers. A key's time is even, and an unaware step's is odd. */
@@ -89,8 +89,10 @@ export class SweepReading {
   ownEnd = SIDE;
   /** Differs from one reading to the next. */
   serial = 0;
-  /** Whether the reach was spent on either side. `findWindow` sets it for one edit. */
+  /** After `findWindow`, whether a reach was spent on either side. */
   isCut = false;
+  /** After `findWindow`, as in a `Window`. */
+  isShort = false;
   /** After `findWindow`, the window's first fragment and the one after its last, and its offsets. */
   windowStart = SIDE;
   windowEnd = SIDE;
@@ -101,6 +103,7 @@ export class SweepReading {
   rowsRead = 0;
 
   readonly #table: StretchTable;
+  readonly #room = new Room(0);
   /** What a fragment costs every key, or `VARIES`. */
   readonly #cost = new Int32Array(2 * SIDE);
   // Beside its result, `#costAt` gives what each character costs, and how much more the first and the last do.
@@ -135,7 +138,7 @@ export class SweepReading {
     this.#known = this.#awareness?.tableOf(run.author, first, run.to - 1);
     this.#entries = this.#known?.entries ?? NO_ENTRIES;
     this.start = this.end = this.endersStart = this.endersEnd = SIDE;
-    this.isCut = this.hasUnaware = false;
+    this.hasUnaware = false;
     if (this.#addTouched(row, 1) === UNKNOWN) return false;
     this.ownEnd = this.end;
     return this.#readBeyond(row, 1, reach) && this.#readBeyond(row, -1, reach);
@@ -149,7 +152,7 @@ export class SweepReading {
 
   /** The twin of `Reach.windowOf`. */
   findWindow(fragment: number, now: number, reach: number): void {
-    this.isCut = false;
+    this.isCut = this.isShort = false;
     this.windowFrom = this.#edge(fragment, -1, now, reach);
     this.windowTo = this.#edge(fragment, 1, now, reach);
   }
@@ -164,7 +167,8 @@ export class SweepReading {
   #edge(origin: number, way: 1 | -1, now: number, reach: number): number {
     const costs = this.#cost;
     const outermost = way > 0 ? this.end - 1 : this.start;
-    let room = reach;
+    const room = this.#room;
+    room.reset(reach);
     let isInGap = true;
     let at = origin;
     let edge = (way > 0 ? this.to[outermost] : this.from[outermost]) as number;
@@ -173,17 +177,19 @@ export class SweepReading {
       let cost = costs[at] as number;
       if (cost === VARIES) {
         if (this.edited[at] === now) {
-          if (isInGap) room = reach;
+          if (isInGap) room.renew();
           continue;
         }
         cost = this.#costAt(at, now);
       }
-      if (cost >= room) {
+      if (room.mayShorten && (this.met[at] as number) < now) room.shorten();
+      if (cost >= room.left) {
+        this.isShort ||= room.isShort;
         this.isCut = true;
-        edge = this.#edgeIn(at, way, now, room);
+        edge = this.#edgeIn(at, way, now, room.left);
         break;
       }
-      room -= cost;
+      room.left -= cost;
       isInGap &&= !this.isOnScreen(at, now);
     }
     if (way > 0) this.windowEnd = at + 1;
@@ -241,7 +247,9 @@ export class SweepReading {
     const table = this.#table;
     const { offset, size, touches, firstTouch, lowest, beginsSpan } = table;
     const { following, seenBelow } = this.#run as PlainRun;
-    let room = reach;
+    const room = this.#room;
+    room.reset(reach);
+    room.pass(size[origin] as number);
     let isInGap = true;
     /** How many units of context are still to be read, once the room is spent. */
     let context = 0;
@@ -250,7 +258,7 @@ export class SweepReading {
     let steady = 0;
     let sinceStop = Infinity;
     let row = origin + way;
-    for (; room > 0 || context > 0; row += way) {
+    for (; room.left > 0 || context > 0; row += way) {
       if (row === table.end || row < table.start) {
         const outcome = way > 0 ? table.append() : table.prepend();
         if (outcome === "no more") break;
@@ -272,12 +280,12 @@ export class SweepReading {
       const touch = firstTouch[row] as number;
       const low = lowest[touch] as number;
       const time = touches[row] === 1 ? this.#timeOfAll(touch, low, low + count - 1) : MIXED;
-      if (time === FUTURE || (time === UNAWARE_OF_ALL && room <= 0)) continue;
+      const isSpent = room.left <= 0;
+      if (time === FUTURE || (time === UNAWARE_OF_ALL && isSpent)) continue;
       if (way > 0 ? this.end > 2 * SIDE - MAX_SIZE : this.start < MAX_SIZE)
         return this.#giveUp(Math.abs(row - origin) - skipped);
       const nearest = way > 0 ? this.end : this.start - 1;
       let role = time === PAST ? STEADY : VARYING;
-      let cost = 0;
       if (time === PAST || time === UNAWARE_OF_ALL) {
         const at = this.#add(row, offset[row] as number, offset[row + 1] as number, way);
         this.born[at] = time;
@@ -285,23 +293,29 @@ export class SweepReading {
         this.met[at] = time === PAST ? FUTURE : time;
         if (time !== PAST) this.hasUnaware = true;
         else isInGap = false;
-        cost = time === PAST ? count : count + SPAN_COST * (beginsSpan[touch] as number);
+        if (time !== PAST && room.mayShorten) room.shorten();
+        const cost = time === PAST ? count : count + SPAN_COST * (beginsSpan[touch] as number);
         this.#cost[at] = cost;
+        room.left -= cost;
       } else {
         role = this.#addTouched(row, way);
         if (role === ABSENT) continue;
         if (role === UNKNOWN) return this.#giveUp(Math.abs(row - origin) - skipped);
         for (let at = nearest; role !== EDITED && this.start <= at && at < this.end; at += way) {
-          cost += this.#cost[at] === VARIES ? this.#costAt(at, 0) : (this.#cost[at] as number);
+          if (room.mayShorten && (this.met[at] as number) < 0) room.shorten();
+          room.left -= this.#cost[at] === VARIES ? this.#costAt(at, 0) : (this.#cost[at] as number);
           isInGap &&= !this.isOnScreen(at, 0);
         }
       }
-      if (room <= 0) {
+      if (isSpent) {
         for (let at = nearest; at >= this.start; at--) context -= this.#contextIn(at);
         continue;
       }
-      room = role === EDITED && isInGap ? reach : room - cost;
-      if (room <= 0 && way < 0 && this.#mayShowEnding()) context = CONTEXT;
+      if (role === EDITED) {
+        if (isInGap) room.renew();
+        room.pass(count);
+      }
+      if (room.left <= 0 && way < 0 && this.#mayShowEnding()) context = CONTEXT;
       if (role !== STEADY) {
         steady = 0;
         sinceStop = Infinity;
@@ -317,7 +331,6 @@ export class SweepReading {
       }
     }
     this.rowsRead += Math.abs(row - origin) - skipped;
-    if (room <= 0) this.isCut = true;
     return true;
   }
 

@@ -1,8 +1,9 @@
 import { extend, type Ints, intAt, newInts } from "../ints";
 import { NO_BURST } from "./author-log";
 import type { CausalIndex } from "./causal-index";
+import { StampSearch } from "./stamp-search";
 
-/** With more authors than this unseen at once, all that came after them is taken for unseen too. */
+/** A blind spot lists at most this many authors. It says nothing of what came after them, which is searched for. */
 const MAX_UNSEEN_AUTHORS = 512;
 
 const WORKED_AT_ONCE = 32;
@@ -57,6 +58,7 @@ export class Concurrency {
   readonly #leastPrevious: number[];
   /** By author, the blind spot that is being compared with another; otherwise all `NO_BURST`. */
   readonly #spread: number[] = [];
+  #search: StampSearch | undefined;
 
   constructor(causalIndex: CausalIndex, image?: ConcurrencyImage) {
     this.#causalIndex = causalIndex;
@@ -127,6 +129,18 @@ export class Concurrency {
 
   /** Whether stamps lead from the burst `later` back to the burst `earlier`, or they are one. */
   #leadsTo(later: number, earlier: number): boolean {
+    if (this.#isKnownToLead(later, earlier)) return true;
+    if (earlier > later || this.#causalIndex.authorCount <= MAX_UNSEEN_AUTHORS) return false;
+    this.#search ??= new StampSearch(
+      this.#causalIndex,
+      (burst) => this.#horizonOf(burst),
+      (from, to) => this.#isKnownToLead(from, to),
+    );
+    return this.#search.finds(later, earlier);
+  }
+
+  /** As far as blind spots show. */
+  #isKnownToLead(later: number, earlier: number): boolean {
     if (earlier >= later) return earlier === later;
     while (this.#worked <= later) this.#workOut(this.#worked);
     const causalIndex = this.#causalIndex;
