@@ -1,6 +1,6 @@
 # The figures of release 0.2.0
 
-We measured the targets on the last builds, beside release 0.1.0, and **most are missed**. [The page](../../docs/performance.md) has the figures, and this
+We measured the targets on the last builds, beside release 0.1.0, and **most are missed**. The figures are in [`release-0.2.0`](../../trials/results/release-0.2.0) and [`release-0.1.0`](../../trials/results/release-0.1.0), and this
 entry has every run, with those that were void or gave nothing.
 
 ## What they show
