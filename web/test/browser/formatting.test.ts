@@ -153,6 +153,7 @@ test("History shows the formatting of each version, and restores it in one step"
   await ana.button("History").click();
   await ana.button(/^ana.*formatted$/).click();
   const past = ana.page.getByRole("textbox", { name: "The story as it was" });
+  await past.waitFor();
   expect(await past.locator("strong, em, .style-bullet").allTextContents()).toEqual([
     "not",
     "guilty",

@@ -19,6 +19,7 @@ test("a reporter steps back, sees who changed a verdict, and restores it, all of
 
   await ana.button("History").click();
   const past = ana.page.getByRole("textbox", { name: "The story as it was" });
+  await past.waitFor();
   expect(await past.locator("del").allTextContents()).toEqual(["not guilty", "May"]);
   expect(
     await ana.page.getByRole("list", { name: "Revisions" }).getByRole("button").allTextContents(),

@@ -26,6 +26,7 @@ test("in Arabic and Hebrew, Home, End and the arrows go the way that the text do
   await ana.button("Wire").click();
   await ana.button("Sign off…").click();
   const lines = ana.page.getByRole("dialog").locator(".cm-line");
+  await lines.first().waitFor();
   expect(await lines.evaluateAll((all) => all.map((it) => getComputedStyle(it).direction))).toEqual(
     ["rtl", "rtl", "rtl", "ltr"],
   );

@@ -38,6 +38,7 @@ test("two fixes of one word have a card for both, with who typed what", async ()
   await ana.page.getByText("ben changed 3 places").waitFor();
   await ana.button("Show changes").click();
   const clashes = ana.page.getByRole("region", { name: "Cards to check" });
+  await clashes.waitFor();
   expect(await clashes.getByRole("listitem").allTextContents()).toEqual([
     expect.stringMatching(/^ana.*deleted “gilty”, typed “guilty”$/),
     expect.stringMatching(/^ben.*deleted “gilty”, typed “innocent”$/),
@@ -99,6 +100,7 @@ test("of two bylines written at once, the one that lost is shown, and can be cho
   await ben.page.getByText("1 card not checked").waitFor();
   await ben.button("Review first").click();
   const clash = ben.page.getByRole("group", { name: "Card on the byline" });
+  await clash.waitFor();
   expect(await clash.getByRole("listitem").allTextContents()).toEqual([
     expect.stringMatching(/^benKept.*Ben Okri in Lagos/),
     expect.stringMatching(/^anaLost.*Ana Silva/),
