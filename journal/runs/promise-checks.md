@@ -13,6 +13,7 @@ At d836722a a short run **broke 21**: a late PUT undid a newer one, just after a
 At 3f7c976d one poll **broke 19**, and the first saves after a blackout **broke 14's five seconds** on busy cores.
 At 561564b2 a short run **broke 25**, by a known bug.
 At e0c1a882 **promises 14 and 31 were broken**, by two bugs that were then fixed, and at cee4bd1f **a kill missed its second**.
+At 50b17c63 **a customer lost kills**, which was then fixed. [The last whole run](#seed-28566-at-c7072d83), at c7072d83, lost nothing, and **broke promise 7** on full processors.
 
 The check is [`trials/promises`](../../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
@@ -952,3 +953,26 @@ The lost site cost 2.69 s, where 2 are allowed. In share 1, keys waited up to 13
 
 **What the check gained.** N93 to N99 are new, with the rounds `url-taken-away`, `bulk-import` and `slow-node`. A 422 is now excused if the request had `onlyItem` and a rival was taken, which the check never sent before.
 The copy off site is restored with `--keep-customers-tokens`. `--doctor` caught the 11 new spoilings, and the older ones were not tried again.
+
+## Seed 28566, at c7072d83
+
+**The whole check did not pass: promise 7 was broken in 18 of 105 rounds.** No saved edit was lost in 916,743, and we found no wrong answer.
+It ran once, as three parts side by side on 32 cores, with six nodes and 200 laptops in each, and every part got to its end.
+The machine's only other work had the lowest priority, and took up to two cores when we looked. A hypervisor withheld at most 6% in any round.
+
+| Part | Cores | Rounds | Edits | Busy in calm, % | Late rounds | Slowest match, s | Broken |
+| --- | --: | --: | --: | --: | --: | --: | --- |
+| Share 1, with `rebuild` | 11 | 34 | 284,438 | 92 | 0 | 4.1 | none |
+| Share 2, with `erasure` | 11 | 34 | 357,919 | 96 | 8 | 9.5 | **7** |
+| `MACHINES` | 10 | 37 | 274,386 | 94 | 10 | 8.2 | **7**, 32 |
+
+- **7.** The cores were 90 to 98% busy in every late round. The worst were `large-pastes` (9.5 s), `power+site-lost` (8.2 s), `site-lost` and `power+kill` (7.3 s), and `wiped-disk` (7.2 s).
+- **32 was the judge's mistake, and we left the judge as it is.** Two customers were never pushed a correction, and got its hold 6.4 s after that was sent. The manual allows this while the records' homes are out of reach.
+  The judge counts a node as up once it is launched, and three had been launched 0.1 s before the correction. They were not yet serving: the feed counted items as delayed for 8.7 s after that launch, which is slow in itself.
+- **The lost kills are fixed.** `url-taken-away` held, and the staged case got 60 of its 60 kills, where it had got 9.
+- Sixteen kills reached the feed within 0.80 s while a triple was down. The lost sites cost 0.12 and 0.25 s. After the four reboots, all was saved and read within 4.5 s.
+- No click was refused, so N99 had no case. `--doctor` was not run on these records.
+
+**Are the late matches only the load?** We then gave six of the late rounds of `MACHINES` 21 cores, with the same typing. That was seed 19757, at 87448df4, which differs only in tests.
+The cores were 55% busy in calm, the slowest match took 2.6 s, and all held in 33,583 edits. `power+kill` took 1.7 s, where it had taken 7.3 s as the fourth round of its run.
+So the load explains much. But this run was short and had few stories, and it lacked `site-lost`, `large-pastes` and the refills. **It does not show that the whole check passes on enough processors.**
