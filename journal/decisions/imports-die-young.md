@@ -54,6 +54,8 @@ The whole change, in runs that alternated but for the first:
 
 There were three runs of each. The first of those before had a profiler attached, and was earlier, when the machine was busier.
 
+On [a quiet machine](../runs/figures-of-0.4.0.md), one run with these changes imported 513 stories a second, with a saved p99 of 23 ms against 10 in calm. It had eight cores, beside other loads. The earlier quiet run had 514 and 60 ms, and the two did not alternate.
+
 ## Not built
 
 | Option | Why not |
