@@ -210,6 +210,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Fifty backlogs, before and after the fixes of 0.3.0](runs/fifty-backlogs-in-0.3.0.md)
 - [The figures of release 0.4.0](runs/figures-of-0.4.0.md)
 - [The final checks of 0.3.0](runs/final-checks-of-0.3.0.md)
+- [The final checks of 0.4.0](runs/final-checks-of-0.4.0.md)
 - [The figures of release 0.2.0](runs/final-figures.md)
 - [A first try at breaking scripts' writes, restores and the heap budget](runs/first-try-at-scripts-and-restores.md)
 - [A first try at breaking the editor](runs/first-try-at-the-editor.md)

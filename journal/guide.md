@@ -226,6 +226,7 @@ Each of these replaced code that guessed, after a loss, about a request with no 
 | [Tried as a user](runs/a-desk-tried-in-0.4.0.md) | An independent tester broke three rules of tables, and found faults in takes and import. After a purge, only a take’s title had kept the name. |
 | [The check brought up to 0.4.0](runs/the-check-brought-up-to-0.4.0.md) | The independent check judges takes, imports, purges and keys. A returning disk closes the feed for seconds, and loses nothing. |
 | [The figures of 0.4.0](runs/figures-of-0.4.0.md) | Every run behind the page of performance, beside release 0.3.0. Most targets are missed. |
+| [The final checks of 0.4.0](runs/final-checks-of-0.4.0.md) | An upgrade from 0.3.0 lost nothing, and `test core` took under ten minutes on two cores. One old reproduction missed on overloaded processors. |
 | [The attacks, run again](runs/attacks-run-again.md) | All 21 failed to harm f1555088. Of three earlier fixes that were attacked too, one broke. |
 | [The suite](decisions/suite.md) | It then took about 15 minutes on 32 cores, and had not passed on two since it was much smaller. |
 | [The suite in stages](decisions/suite-in-stages.md) | Tests of real processes never share the cores with the simulator, and none is retried. `test core` took 11.5 minutes on two cores. |
