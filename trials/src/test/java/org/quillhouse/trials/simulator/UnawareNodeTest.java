@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
@@ -63,6 +65,30 @@ class UnawareNodeTest {
 
     story.insert(0, "verdict");
     four.pass(1_000);
+
+    assertThat(story.unsaved()).isZero();
+  }
+
+  /// Their shards wait for an operator, so they never catch up, and what they answer is no news.
+  @Test
+  void aNodeWhoseFellowHomesHaveBothLostTheirDisksStillSavesTheStoriesOfOtherHomes() {
+    List<Placement> placements = server.node.shards().stream().map(ShardStatus::placement).toList();
+    var shards = new Shards(placements.size());
+    String id =
+        IntStream.range(0, 100)
+            .mapToObj(it -> "verdict" + it)
+            .filter(it -> !placements.get(shards.of(it)).hasHome("n0"))
+            .findFirst()
+            .orElseThrow();
+    OpenStory story = openAndSave(cluster.laptop("ana", server, true), id);
+    Placement own = placements.stream().filter(it -> it.hasHome("n0")).findFirst().orElseThrow();
+    IntStream.range(1, 6)
+        .filter(it -> own.hasHome("n" + it))
+        .forEach(it -> cluster.wipe(cluster.servers.get(it)));
+    cluster.pass(5_000);
+
+    story.insert(0, "Not ");
+    cluster.pass(1_000);
 
     assertThat(story.unsaved()).isZero();
   }

@@ -123,9 +123,15 @@ public final class Peers {
   }
 
   /// Two, so that one that has just stopped delays little. Only another rack's word counts. Fellow
-  /// homes come first, since a busy node has a packet for them anyway.
+  /// homes come first, since a busy node has a packet for them anyway. If both have lost their
+  /// disks, their answers are no news, and others are asked.
   private List<Peer> informants() {
-    if (informants.size() < 2
+    boolean areBothEmpty =
+        informants.size() == 2
+            && informants.getFirst().mayKnowNothing()
+            && informants.getLast().mayKnowNothing();
+    if (areBothEmpty
+        || informants.size() < 2
         || !informants.getFirst().isAnswering()
         || !informants.getLast().isAnswering()) {
       informants =
@@ -133,7 +139,9 @@ public final class Peers {
                   fellows().stream().map(this::get).toList().stream(), peers.values().stream())
               .filter(Peer::isAnswering)
               .distinct()
-              .sorted(Comparator.comparing(it -> it.rack().equals(self.rack())))
+              .sorted(
+                  Comparator.comparing((Peer it) -> !isInAnotherRack(it))
+                      .thenComparing(it -> areBothEmpty && it.mayKnowNothing()))
               .limit(2)
               .toList();
     }
