@@ -688,6 +688,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [On full processors a kill misses its second (partly open)](bugs/five-seconds/a-kill-misses-its-second.md)
 - [A long past kept a short story from being read](bugs/five-seconds/a-long-past-kept-a-short-story-from-being-read.md)
 - [A rack that loses packets sometimes delayed a key](bugs/five-seconds/a-lossy-rack-delays-keys.md)
+- [A node asked only its two empty fellows for news](bugs/five-seconds/a-node-asked-only-empty-fellows-for-news.md)
 - [A node that lost its shards as it started took no edits](bugs/five-seconds/a-node-without-shards-never-got-news.md)
 - [A page on a slow line never caught up](bugs/five-seconds/a-page-on-a-slow-line-never-caught-up.md)
 - [A paste on a slow line was sent five to eight times](bugs/five-seconds/a-paste-on-a-slow-line-was-sent-many-times.md)

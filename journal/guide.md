@@ -126,6 +126,7 @@ The [words](#words) that the entries share are at the end.
 | [A crowd's nodes](decisions/crowd-nodes.md) | A crowd gets one node for every 110 laptops. Links still grow with the cluster. |
 | [Five desks](decisions/five-desks.md) | One generator drives any number of desks, on any release's nodes. |
 | [Lists under load](decisions/lists-under-load.md) | The indexer waited for the core for each story. Search now takes a third of the processor time that it did. |
+| [Where the time goes](runs/where-the-time-goes.md) | Under ten desks a typical save takes three times the limit. Packets cost most, and one to three slow machines make the tail. |
 | [Separate machines, in 0.4.0](runs/separate-machines-in-0.4.0.md) | One slow machine sets the p99 of ten desks, and a blackout still misses the five seconds. |
 | [The manual](decisions/the-manual.md) | Four folders and one list of bugs. A newcomer then put it into plain sentences, so the aim of half the words is missed. |
 | [The tail of five desks](runs/five-desks-tail.md) | It is the collector, and waits for a processor. No setting removed it, and the target is missed. |

@@ -81,3 +81,9 @@ It passed 2,514 tests and failed none, and skipped the four that need recorded t
 
 In that clone, `./quillhouse up` printed its links after 30 s, at the lowest priority beside the whole suite. The two users signed in side by side in Chromium, and saw each other's keys.
 They did so too with `--host`, first on a loopback address, which uses no TLS, and then on another address, where the command said how to trust its certificate.
+
+## The simulator, the model and the suite
+
+At 0398b4b2, 30,000 new seeds from 104000000 ran once, and **one failed**, with [a stall that is now fixed](../bugs/five-seconds/a-node-asked-only-empty-fellows-for-news.md). Of the others, 37 met one of two listed open bugs, and 3,725 needed an operator for a documented reason.
+
+The whole suite, with the model's small scenarios and the planted bugs, ran at the same commit in 25 minutes. It passed 5,486 tests and failed one, which read the sign-off dialog before that had opened. The test now waits for it.

@@ -98,3 +98,23 @@ In the first load the last copies were all 347 of the hot story. That story's ow
 7. Does the fault run pass in one piece at full size?
 
 All need the same 30 nodes and 12 load machines.
+
+## Faults at full size, at 0398b4b2
+
+The twelve loads were as before, with seeds 6530 to 6541, for 590 s and ten rounds in one piece. None of 2,462,177 saved edits was lost. **FIVE_SECONDS was broken after both blackouts**, and every other promise that had cases held.
+
+| Fault, of about 10 s | Last copy matched in the first load, s | In the other eleven, s | Stories late |
+| --- | --: | --: | --: |
+| One node loses power, and its disk is empty | 1.0 | 1.2 | 0 |
+| A rack is cut off from everybody | 0.1 | 0.7 | 0 |
+| A rack loses power | 1.9 | 2.1 | 0 |
+| A rack is paused | 0.6 | 0.7 | 0 |
+| All three racks are cut off from each other | 4.1 | 2.5 | 0 |
+| A rack hears the others, but is not heard | 0.1 | 0.1 | 0 |
+| All laptops are cut off | 1.7 | 1.4 | 0 |
+| A rack is killed | 3.2 | 2.2 | 0 |
+| All 30 lose power | **7.5** | 4.4 | 6 |
+| All 30 lose power, and one disk is empty | **7.4** | 4.6 | 1 |
+
+The hot story was late both times. The other five late stories were on one slow node, which did not answer for them at five seconds. With an empty disk, 55 stories had been late before, on other machines.
+The rounds that need a shared machine, such as failing disks, forgers and floods, were not played. Nor was growth to 90 machines measured.

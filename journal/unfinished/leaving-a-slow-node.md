@@ -54,7 +54,7 @@ Each row is one run of ten desks. The hosts withheld different amounts in each.
 | A draft of both, with shorter stories | 733 | 14.7 |
 | Both, with stories of full size | 2,445 | 26 |
 
-Both runs with leaving had stalls of about 15 s or more, and none of five without it did. **We did not find the stalls' cause.** The nodes' metrics, sampled every 5 s in the first and last of these runs, show the following.
+Both runs with leaving had stalls of about 15 s or more, and none of five without it had. Later, release 0.3.0 stalled for 14.5 s under ten desks, and the final nodes for 19 s under twenty, so leaving is not the only way to such a stall. The bound alone was never timed there. **We did not find the stalls' cause.** The nodes' metrics, sampled every 5 s in the first and last of these runs, show the following.
 
 - **A slow node was not alone.** Within 45 s of the first key, nine nodes had lowered their share, and later twelve. Their laptops went to nodes whose core thread was already at work or waiting for a processor for about three quarters of the time.
 - **The crowds were uneven before any of this.** By the memory of their stories, four triples followed all ten big stories in the run without leaving, and three followed one or two. `CrowdNodes` takes the homes of consecutive shards, whatever they serve already.
