@@ -14,7 +14,7 @@ The run is seed 6121 at 0398b4b2, measured for 120 s after 60 s of warm-up. It w
 | Saved, in a hot story | 25 | 8 | 228 | 43 |
 | Saved, in another story | 26 | 8 | 241 | 43 |
 | Seen, in another story | 34 | 8 | 307 | 43 |
-| Seen by the last of a hot story's 1,350 | 103 | 28 | 831 | 120 |
+| Seen by the last of a hot story's 1,350 | 103 | 28 | 830 | 120 |
 
 We counted the limits from bare TCP handshakes and fsyncs that ran throughout, on the same loaded machines.
 
@@ -78,17 +78,17 @@ These are all 120 cores together.
 | | Cores | Share, % |
 | --- | --: | --: |
 | Computing: the core threads, with the sockets that they serve themselves | 13.1 | 11 |
-| Computing: search, the compilers, the collector and the rest | 5.6 | 5 |
+| Computing: search, the compilers, the collector and the rest | 5.2 | 4 |
 | Sending: the sockets' threads | 7.7 | 6 |
 | Sending: the tunnel | 13.0 | 11 |
-| The kernel's own threads and interrupts, for the network and the disk | 21.0 | 18 |
+| The kernel's own threads and interrupts, for the network and the disk | 21.4 | 18 |
 | The disk's threads | 3.1 | 3 |
 | Waiting: idle while the disk worked | 5.4 | 5 |
 | Waiting: idle, for the next message or beat | 41.9 | 35 |
 | Waiting: withheld by the host | 8.2 | 7 |
 
 The kernel's row is what is left of the 63.5 busy cores, and the rest's is what is left of the nodes' 29. The nodes sent 624,000 packets a second and received 637,000, which is 29 for each key. About 513,000 were deliveries to laptops, and nearly each drew a TCP acknowledgement.
-So packets cost about twice what the nodes' own computing does. The median core thread also spent 18% of its time queued for a processor, though a third of its machine was idle.
+So packets cost up to twice what the nodes' own computing does. The median core thread also spent 18% of its time queued for a processor, though a third of its machine was idle.
 
 ## Why the last were last
 
@@ -165,7 +165,7 @@ We also tried four settings, in one void run of 375 s with short stories and lap
 | That gap, and pledges are asked for much sooner | 54, 63, 151 | 310, 343, 684 | 503, 508, 1,233 | 563, 577, 520 |
 | That gap, and turns and commits follow a shorter beat | 43, 56, 112 | 228, 503, 673 | 342, 1,369, 1,252 | 576, 600, 539 |
 
-The machines drifted by more than any setting gained, so we kept none. Halving the crowds' batches saved only a fifth of the packets, where we had guessed over a third.
+The machines drifted by more than any setting gained, so we kept none. Halving the crowds' batches saved only a fifth of the packets, where we had guessed half.
 Asking sooner made 2.6 times the rounds of pledges beside the slowest home, and its fellows' mean save went from 89 ms to 114.
 
 ## Every run of ten desks
@@ -174,7 +174,7 @@ The two releases took turns on one set of machines, under the same load. Times a
 
 | Seed | Nodes | Saved p50 | Saved p99 | Seen p99 | Other stories' saved p99 | Worst save | The floor's p99 | CPU for a key, µs |
 | --- | --- | --: | --: | --: | --: | --: | --: | --: |
-| 6121 | 0398b4b2 | 25 | 228 | 831 | 241 | 1,968 | 43 | 680 |
+| 6121 | 0398b4b2 | 25 | 228 | 830 | 241 | 1,968 | 43 | 680 |
 | 6121 | 0.3.0 | 42 | 1,329 | 2,560 | 374 | 14,516 | 35 | 854 |
 | 6122\* | 0398b4b2 | 34 | 183 | 764 | 544 | 2,343 | 81 | 701 |
 | 6122\* | 0.3.0 | 52 | 628 | 1,744 | 562 | 10,740 | 57 | 867 |
