@@ -95,3 +95,14 @@ Withheld time is known only for each row as a whole.
 - `capacity --servers hocuspocus`, with no other server, ends in a `NullPointerException` after its last try. Its file is made from its log too.
 - We began the second sitting before the runs on separate machines had judged the last change, and could not stop it.
 - Time ran out before two more runs of `browser` and of `desk`, `desk` on [the baseline](baseline.md), `overload`, `train`, the balancer, `aged`, `search`, and `refill` and `backup` at full size.
+
+## Five desks on the final code
+
+The page's five desks ran on nodes that still gave laptops away. So the same command ran three more times at c2f41911, on another quiet machine, with no run of 0.3.0 between them.
+They have no pair and no JSON, so the page does not use them. Times are in ms, in the hot stories, and both targets are missed.
+
+| Seed | Saved p50 | Saved p99 | Seen p99 | The generator's lateness, p99 | CPU for a key, µs |
+| --- | --: | --: | --: | --: | --: |
+| 18949, void | 14.3 | 142 | 234 | 13.7 | 579 |
+| 15266 | 10.6 | 59 | 129 | 4.6 | 515 |
+| 22472 | 10.6 | 55 | 125 | 4.9 | 517 |

@@ -87,3 +87,6 @@ They did so too with `--host`, first on a loopback address, which uses no TLS, a
 At 0398b4b2, 30,000 new seeds from 104000000 ran once, and **one failed**, with [a stall that is now fixed](../bugs/five-seconds/a-node-asked-only-empty-fellows-for-news.md). Of the others, 37 met one of two listed open bugs, and 3,725 needed an operator for a documented reason.
 
 All 9 large scenarios of the model held, in 16 minutes. The whole suite, with the model's small scenarios and the planted bugs, ran at the same commit in 25 minutes. It passed 5,486 tests and failed one, which read the sign-off dialog before that had opened. The test now waits for it.
+
+At c2f41911, which has both fixes, the whole suite passed on a quiet machine: 5,490 tests in 23 minutes, with five skipped. The same 30,000 seeds then passed, of which 38 met one listed open bug.
+The independent check and the model's large scenarios were not repeated after the fix of that stall.
