@@ -4,7 +4,7 @@
 
   <groupId>org.quillhouse</groupId>
   <artifactId>quillhouse</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Quillhouse</name>
   <description>A replicated text editor for a breaking-news desk.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.quillhouse</groupId>
     <artifactId>quillhouse</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>quillhouse-cli</artifactId>
