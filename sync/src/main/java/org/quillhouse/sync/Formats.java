@@ -10,7 +10,7 @@ public final class Formats {
 
   /// All that two nodes say to each other, and what they make of the records that they pass on. It
   /// has its own range, so that nodes can change while open tabs go on saving.
-  public static final FormatRange NODE_PROTOCOL = new FormatRange(4, 4);
+  public static final FormatRange NODE_PROTOCOL = new FormatRange(5, 5);
 
   /// A node's data folder. A node stamps it with the newest version before it writes anything else.
   public static final FormatRange DATA_FOLDER = new FormatRange(2, 7);

@@ -109,7 +109,7 @@ final class UpgradeTest {
       assertNoBadMessages(cluster);
       assertThat(cluster.log(cluster.node("n1")))
           .content()
-          .containsSubsequence("Speaking protocol 4 with n3", "Speaking protocol 5 with n3");
+          .containsSubsequence("Speaking protocol 5 with n3", "Speaking protocol 6 with n3");
       eventually(
           () -> assertThat(cluster.metric(cluster.node("n3"), "quillhouse_joined")).isEqualTo(1));
 
@@ -197,7 +197,7 @@ final class UpgradeTest {
           .contains("\"incompatibleWith\":[\"n3\"]");
       assertThat(cluster.log(cluster.node("n1")))
           .content()
-          .containsOnlyOnce("n1 speaks protocol 4, and n3 speaks protocol 8 to 9: upgrade n1");
+          .containsOnlyOnce("n1 speaks protocol 5, and n3 speaks protocol 8 to 9: upgrade n1");
       assertThat(cluster.localText(odd, STORY).status()).isEqualTo(404);
       eventually(() ->
           assertThat(events)

@@ -12,7 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// Holds gossip to the bytes of node protocol 4, and `orders.json` to those of data folder 4. Once
+/// Holds gossip to the bytes of node protocol 5, and `orders.json` to those of data folder 4. Once
 /// they are released, a change that fails here needs a new number: see `docs/maintain/formats.md`.
 final class GossipTest {
   /// The sender n1 has one entry: the key "k", with the time 300 and the value "v".
@@ -82,8 +82,8 @@ final class GossipTest {
     gossip.setReader(it -> payloads.add(HexFormat.of().formatHex(it)));
 
     gossip.hear(HexFormat.of().parseHex("00" + "0809" + "ff"));
-    gossip.hear(HexFormat.of().parseHex("00" + "0303" + "0a" + PAYLOAD));
     gossip.hear(HexFormat.of().parseHex("00" + "0404" + "0a" + PAYLOAD));
+    gossip.hear(HexFormat.of().parseHex("00" + "0505" + "0a" + PAYLOAD));
 
     assertThat(payloads).containsExactly(PAYLOAD);
   }
