@@ -28,6 +28,8 @@ export type {
 } from "../text";
 export {
   Author,
+  ByteReader,
+  covers,
   Formatting,
   firstPassing,
   firstWhere,
@@ -37,6 +39,7 @@ export {
   MARK_FIELD,
   MAX_DELETIONS,
   ON,
+  readVersion,
   SECTIONS,
   STYLES,
   StretchTable,

@@ -1,4 +1,4 @@
-import type { Story } from "../laptop";
+import { ByteReader, readVersion, type Story, type Version } from "../laptop";
 
 /** How long to wait for the replica to catch up, and for words that were just typed to be saved. */
 const SYNC_TIMEOUT_MILLIS = 3_000;
@@ -8,6 +8,15 @@ export function versionName(story: Story): string {
   return btoa(Array.from(story.versionBytes(), (byte) => String.fromCharCode(byte)).join(""))
     .replaceAll("+", "-")
     .replaceAll("/", "_");
+}
+
+/** Undefined for the hash that a sign-off has in place of a long version. */
+export function versionNamed(name: string): Version | undefined {
+  // A script's name may have a count after a dot.
+  const digits = /^[\w-]+(?==*(\.\d+)?$)/.exec(name)?.[0];
+  if (!digits) return undefined;
+  const bytes = atob(digits.replaceAll("-", "+").replaceAll("_", "/"));
+  return readVersion(new ByteReader(Uint8Array.from(bytes, (byte) => byte.charCodeAt(0))));
 }
 
 /** Waits up to 3 s until the replica is live and all its edits are acknowledged. */

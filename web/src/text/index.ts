@@ -38,7 +38,14 @@ export { overWholeParagraphs } from "./format/whole-paragraphs";
 export { firstPassing, firstWhere } from "./history/bisection";
 export type { History } from "./history/history";
 export { TransactionAssembler } from "./history/transaction-assembler";
-export { covers, raise, type Version, versionWithin, writeVersion } from "./history/version";
+export {
+  covers,
+  raise,
+  readVersion,
+  type Version,
+  versionWithin,
+  writeVersion,
+} from "./history/version";
 export type { AttributedText, Deed, Step } from "./order/attributed-text";
 export { MAX_DELETIONS } from "./order/nodes";
 export type { Horizon, Way } from "./order/piece-walk";

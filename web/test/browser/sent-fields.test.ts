@@ -41,6 +41,7 @@ test("a separate flash leaves the story's changes unsent", async () => {
   await send(ana);
   await ana.button("Separate item…").click();
   await ana.page.getByRole("radio", { name: /headline alone/ }).check();
+  await ana.page.getByLabel("Send them again").check();
   await send(ana);
 
   await replace(ana, "12", "31");

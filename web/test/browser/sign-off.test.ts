@@ -13,31 +13,11 @@ import {
   tokenOf,
 } from "./support/fixtures";
 import type { Tab } from "./support/tab";
-
-const dialogOf = (tab: Tab) => tab.page.getByRole("dialog");
-
-/** The dialog opens only once the story has caught up. */
-async function shownWords(tab: Tab): Promise<string[]> {
-  await dialogOf(tab).waitFor();
-  return dialogOf(tab).locator(".cm-line").allTextContents();
-}
-
-async function send(tab: Tab): Promise<void> {
-  await dialogOf(tab).getByRole("button", { name: /^Send/ }).click();
-  // If the dialog stays, the failure shows what it says.
-  await expect.poll(() => dialogOf(tab).locator(".dialog-actions").allTextContents()).toEqual([]);
-  await dialogOf(tab).waitFor({ state: "detached" });
-}
-
-/** Presses the button, and the form does not let it through. */
-async function failToSend(tab: Tab): Promise<void> {
-  await dialogOf(tab).getByRole("button", { name: /^Send/ }).click();
-  expect(await dialogOf(tab).locator("input:invalid").count()).toBeGreaterThan(0);
-}
+import { dialogOf, failToSend, send, shownWords } from "./support/wire-dialog";
 
 async function release(tab: Tab, opener = "Sign off…"): Promise<void> {
   await tab.button(opener).click();
-  await send(tab);
+  await send(tab, ...(opener === "Separate item…" ? ["Send them again"] : []));
 }
 
 async function editorWith(text: string, options?: Parameters<typeof arrive>[2]) {
@@ -793,7 +773,8 @@ test("a watcher fetches only what is new of a story's sign-offs", async () => {
   };
   rui.page.on("response", note);
 
-  await release(ana, "Update…");
+  await ana.button("Update…").click();
+  await send(ana, "Send them again");
 
   await rui.page.getByText("2 · Update").waitFor();
   await expect.poll(() => fetched.size).toBe(1);

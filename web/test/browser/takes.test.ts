@@ -3,22 +3,7 @@ import { expectNothingFromAxe } from "./support/accessibility";
 import { onTheWire } from "./support/feed-client";
 import { arrive } from "./support/fixtures";
 import type { Tab } from "./support/tab";
-
-const dialogOf = (tab: Tab) => tab.page.getByRole("dialog");
-
-async function send(tab: Tab): Promise<void> {
-  await dialogOf(tab).getByRole("button", { name: /^Send/ }).click();
-  await expect.poll(() => dialogOf(tab).locator(".dialog-actions").allTextContents()).toEqual([]);
-  await dialogOf(tab).waitFor({ state: "detached" });
-}
-
-async function hasMargins(tab: Tab, ...labels: string[]): Promise<void> {
-  const shown = () =>
-    tab.page
-      .locator("[data-take]")
-      .evaluateAll((lines) => lines.map((it) => it.getAttribute("data-take")));
-  await expect.poll(shown).toEqual(labels);
-}
+import { addLine, dialogOf, hasMargins, send } from "./support/wire-dialog";
 
 async function withOneTake(): Promise<Tab> {
   const ana = await arrive("ana");
@@ -30,13 +15,6 @@ async function withOneTake(): Promise<Tab> {
   await send(ana);
   await hasMargins(ana, "Take 1, sent");
   return ana;
-}
-
-async function addLine(tab: Tab, words: string): Promise<void> {
-  await tab.editor.focus();
-  await tab.press("Control+End");
-  await tab.press("Enter");
-  await tab.type(words);
 }
 
 test("a live story goes out in numbered takes, and every margin says which have changed since", async () => {

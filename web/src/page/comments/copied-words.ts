@@ -9,6 +9,7 @@ import {
   type Id,
   type ReadonlyReplica,
   spellId,
+  type Version,
 } from "../../laptop";
 import type { AnchoredRange } from "../anchored-range";
 
@@ -47,9 +48,7 @@ interface Copy extends Form {
  * of it. Each note is held against the same `words` object only once.
  */
 export function formsOf({ replica }: { replica: ReadonlyReplica }, words: AnchoredRange): Form[] {
-  const notes = known.get(replica.history) ?? new CopyNotes(replica);
-  known.set(replica.history, notes);
-  notes.read();
+  const notes = notesOf(replica);
   const forms: Form[] = [];
   const add = (
     { first, last }: AnchoredRange,
@@ -65,7 +64,29 @@ export function formsOf({ replica }: { replica: ReadonlyReplica }, words: Anchor
   return forms;
 }
 
+/** The characters of a version of which copies have been made since. */
+export function originalsIn(
+  { replica }: { replica: ReadonlyReplica },
+  version: Version,
+): AnchoredRange[] {
+  const countOf = ({ author }: Id) => version.get(author) ?? 0;
+  return notesOf(replica)
+    .runs.filter(({ first, copy }) => first.number < countOf(first) && copy.number >= countOf(copy))
+    .map((run) =>
+      run.last.number < countOf(run.last)
+        ? run
+        : { first: run.first, last: { ...run.last, number: countOf(run.last) - 1 } },
+    );
+}
+
 const known = new WeakMap<ReadonlyReplica["history"], CopyNotes>();
+
+function notesOf(replica: ReadonlyReplica): CopyNotes {
+  const notes = known.get(replica.history) ?? new CopyNotes(replica);
+  known.set(replica.history, notes);
+  notes.read();
+  return notes;
+}
 
 class CopyNotes {
   readonly #replica: ReadonlyReplica;
@@ -78,6 +99,10 @@ class CopyNotes {
 
   constructor(replica: ReadonlyReplica) {
     this.#replica = replica;
+  }
+
+  get runs(): Run[] {
+    return this.#notes.flatMap(({ runs }) => runs);
   }
 
   read(): void {

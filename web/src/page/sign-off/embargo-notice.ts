@@ -3,6 +3,7 @@ import type { Notice, Notices } from "../notices";
 import { askToSignOff } from "./dialog-script";
 import type { SignOffContext } from "./sign-off-dialog";
 import { HEADLINE_ALONE, type ItemHistory } from "./sign-off-history";
+import { numberOf } from "./takes";
 import { askToWithdraw } from "./withdrawal-dialog";
 
 /**
@@ -18,11 +19,11 @@ export function watchEmbargo(context: SignOffContext, notices: Notices, maySign:
       const outcome = wanted ? `move it to ${zonedTime(wanted)}` : "release it now";
       return {
         alarm: true,
-        title: "The item that was signed off keeps its old embargo.",
+        title: `${numberOf(item) > 0 ? `Take ${numberOf(item)}` : "The item that was signed off"} keeps its old embargo.`,
         detail: `It will go out on ${zonedTime(new Date(item.until))}. It takes an editor's update to ${outcome}.`,
         actions: {
           [wanted ? "Move it…" : "Release it…"]: () =>
-            askToSignOff(context, "update", item, sameExtent),
+            askToSignOff(context, "update", item, { chosen: sameExtent }),
         },
       };
     }
@@ -42,9 +43,11 @@ export function watchEmbargo(context: SignOffContext, notices: Notices, maySign:
     const embargo = readEmbargo(value);
     const wanted = embargo.kind === "time" ? embargo.date : undefined;
     const items = embargo.kind === "time" || embargo.kind === "none" ? (history.items ?? []) : [];
-    // An embargoed one first, since that is about to go out at the wrong time.
+    // An embargoed one first, since that is about to go out at the wrong time, and the earliest take first.
     for (const item of items.toSorted(
-      (a, b) => Number(b.until !== null) - Number(a.until !== null),
+      (a, b) =>
+        Number(b.until !== null) - Number(a.until !== null) ||
+        (a.until === null ? 0 : numberOf(a) - numberOf(b)),
     )) {
       const key = `${item.until === null ? "out" : item.latest} ${value}`;
       const notice = !dismissed.has(key) && noticeFor(item, wanted);

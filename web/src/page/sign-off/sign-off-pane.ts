@@ -20,6 +20,7 @@ import { sentStyles } from "./sent-styles";
 import type { SignOffContext } from "./sign-off-dialog";
 import { extentOf, type ItemHistory, SignOffHistory, titleOf } from "./sign-off-history";
 import { type Kind, Refusal, type SignOff } from "./sign-offs";
+import { numberOf } from "./takes";
 import { watchUnsentChanges } from "./unsent-changes";
 import { askToWithdraw } from "./withdrawal-dialog";
 
@@ -157,7 +158,7 @@ export class SignOffPane implements Pane {
       button(
         { class: isTake(item) ? "button" : "button primary" },
         next,
-        isHeld ? "Lift the hold…" : "Update…",
+        `${isHeld ? "Lift the hold" : "Update"}${isTake(item) ? `${isHeld ? " of" : ""} take ${numberOf(item)}` : ""}…`,
       ),
       button({ class: "button" }, anew, "Separate item…"),
       !isTake(item) && take("button"),

@@ -77,6 +77,9 @@ export class RefusalInDoubt extends Refusal {}
 /** No attempt with this request has taken effect, on any node, and none ever will. */
 export class FinalRefusal extends Refusal {}
 
+/** What was asked for has been purged. */
+export class Erased extends Refusal {}
+
 /** One story's sign-offs. Nothing here works offline (R9). */
 export class SignOffs {
   readonly #path: string;
@@ -126,7 +129,8 @@ export class SignOffs {
     if (answer.ok) return answer;
     const { detail } = await answer.json();
     if (answer.status >= 500) throw new Error(detail);
-    if (request.method !== "POST") throw new Refusal(detail);
+    if (request.method !== "POST")
+      throw answer.status === 410 ? new Erased(detail) : new Refusal(detail);
     if (answer.status === 422) throw new FinalRefusal(detail);
     throw tries > 1 ? new RefusalInDoubt(detail) : new Refusal(detail);
   }

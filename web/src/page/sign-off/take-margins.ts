@@ -35,7 +35,11 @@ export function markTakes({ story, views: { body }, history }: SignOffContext): 
     const mine = ++round;
     if (!read) {
       const text = new VersionedText(story);
-      read = { text, takes: placeTakes(story, text.text, history.items ?? []), isSame: new Map() };
+      read = {
+        text,
+        takes: besideOthers(placeTakes(story, text.text, history.items ?? [])),
+        isSame: new Map(),
+      };
     }
     const { text, takes, isSame } = read;
     const { doc } = body.state;
@@ -65,8 +69,9 @@ export function markTakes({ story, views: { body }, history }: SignOffContext): 
         .toSorted((a, b) => a.take.number - b.take.number)
         .map(({ take }) => labelOf(take, isSame.get(take)));
       const isChanged = here.some(({ take }) => !isSame.get(take));
+      const isKilled = here.some(({ take }) => take.item.state === "killed" && take.to > take.from);
       return Decoration.line({
-        class: isChanged ? "take changed" : "take",
+        class: isKilled ? "take killed" : isChanged ? "take changed" : "take",
         attributes: words.length > 0 ? { "data-take": words.join("; ") } : {},
       }).range(start);
     });
@@ -101,6 +106,17 @@ export function markTakes({ story, views: { body }, history }: SignOffContext): 
   story.onArrival(onAnyEdit);
   history.onChange(() => readAgain(0));
   readAgain(0);
+}
+
+/** A deleted take is named beside the one before it, since new words may stand where it was. */
+function besideOthers(takes: PlacedTake[]): PlacedTake[] {
+  let end: number | undefined;
+  return takes
+    .toSorted((a, b) => a.from - b.from)
+    .map((take) => {
+      if (take.to > take.from) end = take.to - 1;
+      return take.to > take.from || end === undefined ? take : { ...take, from: end, to: end };
+    });
 }
 
 async function readsAsSent(text: VersionedText, { from, to, item }: PlacedTake): Promise<boolean> {

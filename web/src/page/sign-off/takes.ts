@@ -25,7 +25,7 @@ export function numberOf({ lastWords }: ItemHistory): number {
 
 const anchors = new WeakMap<Excerpt, AnchoredRange>();
 
-function anchorOf(excerpt: Excerpt | null): AnchoredRange | undefined {
+export function anchorOf(excerpt: Excerpt | null): AnchoredRange | undefined {
   if (!excerpt?.first || !excerpt.last) return undefined;
   const words = anchors.get(excerpt) ?? {
     first: parseId(excerpt.first),
@@ -79,30 +79,12 @@ function trimmedEnd(text: string, from: number, to: number): number {
 }
 
 /** A take without any further sentences that have been added to its paragraph. */
-function spentBy(text: string, { from, to, sent }: PlacedTake): Range {
+export function spentBy(
+  text: string,
+  { from, to, sent }: Omit<PlacedTake, "number" | "item">,
+): Range {
   const end = sent.find((it) => it.from >= from && it.to <= to)?.to ?? to;
   const isFollowed =
     /^\s/.test(text.slice(end, end + 1)) && looksDeliberate(text, { from: end, to: end });
   return { from, to: isFollowed ? end : to };
-}
-
-/** Those that share more than white space with `range`. */
-export function overlapping(
-  takes: readonly PlacedTake[],
-  text: string,
-  range: Range,
-): PlacedTake[] {
-  return takes.filter((take) =>
-    [spentBy(text, take), ...take.sent].some(({ from, to }) =>
-      /\S/.test(text.slice(Math.max(from, range.from), Math.min(to, range.to))),
-    ),
-  );
-}
-
-/** All that follows the last of the takes, without the white space at its ends. */
-export function afterTakes(takes: readonly PlacedTake[], text: string): Range {
-  const start = takes.reduce((last, take) => Math.max(last, spentBy(text, take).to), 0);
-  const rest = text.slice(start);
-  const from = text.length - rest.trimStart().length;
-  return { from, to: from + rest.trim().length };
 }

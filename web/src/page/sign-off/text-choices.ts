@@ -1,9 +1,13 @@
 import type { Story } from "../../laptop";
+import { count } from "../format";
 import { findExcerpt, looksDeliberate, type Range } from "./excerpt";
+import type { SentWords } from "./sent-words";
 import { HEADLINE_ALONE } from "./sign-off-history";
 import type { SignOff } from "./sign-offs";
-import { afterTakes, type PlacedTake } from "./takes";
 import type { VersionedText } from "./versioned-text";
+
+/** Of the unsent passages that lie before sent words. */
+const MOST_OFFERED = 4;
 
 /** Words that the dialog offers to send. */
 export interface Choice extends Range {
@@ -34,7 +38,7 @@ export function textChoices(
   story: Story,
   versionedText: VersionedText,
   situation: Situation,
-  takes: readonly PlacedTake[],
+  sent: SentWords,
 ): Choices {
   const { text, fields } = versionedText;
   const { selection, earlier, isUpdate } = situation;
@@ -42,7 +46,7 @@ export function textChoices(
   const wasPart = wasHeadline || Boolean(earlier?.excerpt);
   const part = wasHeadline
     ? { from: 0, to: 0 }
-    : (takes.find(({ item }) => item.lastWords.id === earlier?.id) ??
+    : (sent.takes.find(({ item }) => item.lastWords.id === earlier?.id) ??
       (earlier?.excerpt && findExcerpt(story, text, earlier.excerpt)));
   const choice = (label: string, { from, to }: Range): Choice => {
     const isWithin = from === to || (part && from >= part.from && to <= part.to);
@@ -53,16 +57,28 @@ export function textChoices(
   const isSome = ({ from, to }: Range) => to > from;
 
   if (situation.wantsTake) {
-    const [rest, selected] = [afterTakes(takes, text), selection].map((it, index) =>
-      isSome(it) ? choice(index === 0 ? "All that is new" : "The selection", it) : undefined,
-    );
-    const choices = [rest, selected].filter((it) => it !== undefined);
+    const unsent = sent.unsent();
+    const last = unsent.find(({ before }) => before === undefined);
+    const skipped = unsent.filter((it) => it !== last);
+    const rest =
+      last && choice(skipped.length > 0 ? "All that is new at the end" : "All that is new", last);
+    // These may be notes that were left out on purpose, so none is chosen for the editor.
+    const offered = skipped.slice(-MOST_OFFERED).map((it, index, all) => {
+      const where = it.before ? `before take ${it.before}` : "among sent words";
+      return choice(
+        `Unsent, ${where}${it.before || all.length === 1 ? "" : ` (${index + 1})`}`,
+        it,
+      );
+    });
+    const selected = isSome(selection) ? choice("The selection", selection) : undefined;
+    const choices = [rest, selected, ...offered].filter((it) => it !== undefined);
     const first = selected ? (looksDeliberate(text, selected) ? selected : undefined) : rest;
-    return {
-      choices,
-      first,
-      hint: selected ? undefined : "To send other words, select them first.",
-    };
+    const more = skipped.length - offered.length;
+    const hints = [
+      more > 0 && `The story has ${count(more, "more unsent passage")}, further up.`,
+      !selected && "To send other words, select them first.",
+    ];
+    return { choices, first, hint: hints.filter(Boolean).join(" ") || undefined };
   }
   const excerpt = part && isSome(part) ? choice("The excerpt as it now reads", part) : undefined;
   const whole = text === "" ? undefined : choice("The whole story", { from: 0, to: text.length });

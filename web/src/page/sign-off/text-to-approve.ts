@@ -3,7 +3,6 @@ import { htmlOf, type Story } from "../../laptop";
 import { ReadOnlyView } from "../editor/read-only-view";
 import { button, element, fill } from "../element";
 import { readEmbargo } from "../embargo";
-import { inWords } from "../fields";
 import { count } from "../format";
 import type { Card } from "../review/card-set";
 import type { Review } from "../review/review";
@@ -11,18 +10,31 @@ import { CardWarning } from "./card-warning";
 import { ChangesSinceSent } from "./changes-since-sent";
 import type { Range } from "./excerpt";
 import { fieldList } from "./field-list";
+import { flashAgain, headlineChange, latestWordsOf, urgencyChange } from "./field-warnings";
 import { raisedFigures, styledExcerpt } from "./formatting-to-approve";
 import { invisibleBadges } from "./invisible-badges";
 import { findInvisible } from "./invisible-characters";
+import { repeatWarning, uncomparedWarning } from "./repeat-warnings";
 import { areSameFields, sentFieldsOf } from "./sent-fields";
-import type { SignOffHistory } from "./sign-off-history";
+import { SentWords } from "./sent-words";
+import type { ItemHistory, SignOffHistory } from "./sign-off-history";
 import type { SignOff, Words } from "./sign-offs";
-import { overlapWarning, takeHeadline } from "./take-fields";
-import { isFrom, overlapping, type PlacedTake, placeTakes } from "./takes";
+import { keptTitle, takeHeadline } from "./take-headline";
+import { isFrom } from "./takes";
 import { type Choice, textChoices } from "./text-choices";
 import { codePoints, VersionedText } from "./versioned-text";
 import { confirmation, warning } from "./warning";
 import type { Difference } from "./word-diff";
+
+/** What the editor has put into a dialog, with which it is opened anew. */
+export interface Entered {
+  /** The label of the words that are chosen. */
+  chosen?: string | undefined;
+  title?: string | undefined;
+  reason?: string | undefined;
+  /** The urgency that a button of the dialog gave the story. */
+  urgency?: string | undefined;
+}
 
 export interface TextToApproveOptions {
   story: Story;
@@ -33,18 +45,17 @@ export interface TextToApproveOptions {
   earlier: SignOff | undefined;
   isUpdate: boolean;
   wantsTake: boolean;
-  /** The label of the choice to start with, when the dialog is opened anew. */
-  chosen: string | undefined;
+  entered: Entered;
+  /** Those that `SentWords` needs. */
+  sentTexts: ReadonlyMap<string, string>;
   /** Whether the story has all that was saved before the editor asked. */
   isUpToDate: boolean;
   onReview(card: Card | undefined): void;
   /** Takes the invisible characters out of the fields and out of this part of the story. */
-  onRemoveInvisible(range: Range, chosen: string): void;
-  onUrgency(urgency: string, chosen: string): void;
+  onRemoveInvisible(range: Range): void;
+  onUrgency(urgency: string): void;
 }
 
-const FLASH = "1";
-const URGENT = "3";
 const ADDED = Decoration.mark({ tagName: "ins", class: "added" });
 
 /**
@@ -65,12 +76,19 @@ export class TextToApprove {
   readonly #warnings = element("div", { class: "warnings" });
   readonly #changes: ChangesSinceSent | undefined;
   readonly #stopListening: (() => void)[];
-  readonly #takes: PlacedTake[];
+  /** The story's items, as of the snapshot. */
+  readonly #items: readonly ItemHistory[];
+  readonly #sent: SentWords;
+  /** The two warnings that depend on the title. */
+  readonly #repeats = element("div", { class: "warnings" });
+  readonly #newHeadline = element("div", { class: "warnings" });
   readonly #headline: HTMLInputElement;
   readonly #headlineLabel: HTMLElement;
   #fieldList: HTMLElement = element("dl");
   #earlierText: string | undefined;
+  #typedTitle: string | undefined;
   #choice: Choice | undefined;
+  #rangeNow: (() => Range) | undefined;
   #cardWarning: CardWarning | undefined;
 
   constructor(options: TextToApproveOptions) {
@@ -78,11 +96,18 @@ export class TextToApprove {
     this.#options = options;
     options.review.finish();
     this.#versionedText = new VersionedText(story);
-    this.#takes = placeTakes(story, this.#versionedText.text, history.items ?? []);
+    const { text, fields } = this.#versionedText;
+    this.#items = history.items ?? [];
+    this.#sent = new SentWords(story, text, this.#items, options.sentTexts);
     // An archived story's title may have the very name for which it was archived.
-    const titled = earlier && isFrom(story, earlier.excerpt) ? earlier : undefined;
-    [this.#headline, this.#headlineLabel] = takeHeadline(titled, () => this.#showWords());
-    const { choices, first, hint } = textChoices(story, this.#versionedText, options, this.#takes);
+    const kept =
+      earlier && isFrom(story, earlier.excerpt) ? keptTitle(earlier, fields.headline ?? "") : "";
+    this.#typedTitle = options.entered.title;
+    [this.#headline, this.#headlineLabel] = takeHeadline(this.#typedTitle ?? kept, () => {
+      this.#typedTitle = this.#headline.value;
+      this.#showWords();
+    });
+    const { choices, first, hint } = textChoices(story, this.#versionedText, options, this.#sent);
     this.obstacle = obstacleTo(this.#versionedText, choices, options.wantsTake);
     this.#changes = earlier && this.#compareWith(earlier);
 
@@ -111,7 +136,7 @@ export class TextToApprove {
         this.#showCards();
       }),
     ];
-    const chosen = choices.find(({ label }) => label === options.chosen) ?? first;
+    const chosen = choices.find(({ label }) => label === options.entered.chosen) ?? first;
     this.elements = [
       element(
         "div",
@@ -142,9 +167,8 @@ export class TextToApprove {
     return this.#choice?.isTake ? this.#headline.value.trim().toWellFormed() : undefined;
   }
 
-  /** The label of the words that are chosen. */
-  get chosen(): string | undefined {
-    return this.#choice?.label;
+  get entered(): Entered {
+    return { ...this.#options.entered, chosen: this.#choice?.label, title: this.#typedTitle };
   }
 
   /** The embargo field as it is shown. */
@@ -169,6 +193,16 @@ export class TextToApprove {
     const isConfirmed = this.#cardWarning?.isConfirmed() ?? false;
     this.#showCards();
     return isConfirmed;
+  }
+
+  /** Of the other items that have been sent or changed since the snapshot, one that has some of these words. */
+  newlyRepeated(items: readonly ItemHistory[]): ItemHistory | undefined {
+    const { story, sentTexts } = this.#options;
+    const shown = new Set(this.#items.map(({ latest }) => latest));
+    const news = this.#others(items).filter(({ latest }) => !shown.has(latest));
+    if (news.length === 0 || !this.#rangeNow) return undefined;
+    const sent = new SentWords(story, story.text(), news, sentTexts);
+    return sent.repeatedIn(this.#rangeNow(), this.fields.headline ?? "")[0] ?? sent.uncompared[0];
   }
 
   get areWordsReviewed(): boolean {
@@ -210,11 +244,15 @@ export class TextToApprove {
     const radio = element("input", { type: "radio", name: "words", required: "" });
     const choose = () => {
       this.#choice = choice;
+      this.#rangeNow = rangeNow;
+      fill(this.#repeats);
       fill(
         this.#warnings,
         this.#widening(choice),
-        this.#overlap(choice),
-        this.#stillAFlash(choice),
+        this.#repeats,
+        choice.to > choice.from && uncomparedWarning(this.#others(this.#sent.uncompared)),
+        this.#newHeadline,
+        this.#urgency(choice),
         raisedFigures(this.#versionedText, choice),
         this.#invisibleCharacters(choice, rangeNow),
       );
@@ -240,6 +278,7 @@ export class TextToApprove {
 
   #showWords(): void {
     this.#headlineLabel.hidden = this.#headline.disabled = !this.#choice?.isTake;
+    this.#warnOfHeadline();
     const fields = fieldList(this.fields, this.#options.history.nowMillis);
     this.#fieldList.replaceWith(fields);
     this.#fieldList = fields;
@@ -272,17 +311,17 @@ export class TextToApprove {
       this.#changes?.addFormatting();
   }
 
-  #overlap(choice: Choice): HTMLElement | undefined {
+  #others(items: readonly ItemHistory[]): ItemHistory[] {
+    return items.filter(({ uri }) => uri !== this.#options.earlier?.uri);
+  }
+
+  #warnOfHeadline(): void {
     const { earlier } = this.#options;
-    // A take's own editor has confirmed the words of those that were killed before it.
-    const others = this.#takes.filter(
-      ({ item, number }) =>
-        item.uri !== earlier?.uri &&
-        (item.state !== "killed" || number > Number(earlier?.fields.take ?? 0)),
-    );
-    return choice.isTake
-      ? overlapWarning(overlapping(others, this.#versionedText.text, choice))
-      : undefined;
+    if (!this.#choice) return;
+    const headline = this.fields.headline ?? "";
+    const repeated = this.#others(this.#sent.repeatedIn(this.#choice, headline));
+    renew(this.#repeats, repeatWarning(repeated));
+    renew(this.#newHeadline, earlier && headlineChange(earlier, headline));
   }
 
   #widening(choice: Choice): HTMLElement | undefined {
@@ -300,21 +339,14 @@ export class TextToApprove {
     );
   }
 
-  /** A flash interrupts every client's newsroom, and its urgency stays in the field afterwards. */
-  #stillAFlash(choice: Choice): HTMLElement | undefined {
-    const { earlier, isUpdate, onUrgency } = this.#options;
-    const urgencies = [earlier?.fields.urgency, this.#versionedText.fields.urgency];
-    if (!isUpdate || choice.from === choice.to || urgencies.some((it) => it !== FLASH))
-      return undefined;
-    return warning(
-      "This would go out as a flash again.",
-      `Its urgency is still ${FLASH}.`,
-      button(
-        { class: "button" },
-        () => onUrgency(URGENT, choice.label),
-        `Make it ${inWords("urgency", URGENT)}`,
-      ),
-      confirmation("Send it as a flash"),
+  /** A correction of a flash is a flash too, and so is an update that is again a headline alone. */
+  #urgency(choice: Choice): HTMLElement | undefined {
+    const { earlier, isUpdate, entered, onUrgency } = this.#options;
+    const urgency = this.#versionedText.fields.urgency ?? "";
+    if (!earlier) return flashAgain(latestWordsOf(this.#items), urgency, onUrgency);
+    return (
+      urgencyChange(earlier, urgency, entered.urgency) ??
+      (isUpdate && choice.to > choice.from ? flashAgain(earlier, urgency, onUrgency) : undefined)
     );
   }
 
@@ -325,7 +357,7 @@ export class TextToApprove {
       )
       .reduce((sum, length) => sum + length, 0);
     if (total === 0) return undefined;
-    const remove = () => this.#options.onRemoveInvisible(rangeNow(), choice.label);
+    const remove = () => this.#options.onRemoveInvisible(rangeNow());
     return warning(
       `${count(total, "invisible character")}, shown in red.`,
       "They can hide a message, or make a screen show the words in another order.",
@@ -343,6 +375,11 @@ export class TextToApprove {
   #textOf({ from, to }: Range): string {
     return this.#versionedText.text.slice(from, to);
   }
+}
+
+/** A warning keeps its confirmation for as long as it says the same. */
+function renew(place: HTMLElement, warning: HTMLElement | undefined): void {
+  if (place.textContent !== (warning?.textContent ?? "")) fill(place, warning);
 }
 
 function obstacleTo(

@@ -1,3 +1,4 @@
+import type { ByteReader } from "../codec/byte-reader";
 import type { ByteWriter } from "../codec/byte-writer";
 import { type Author, compareAuthors } from "../edit/author";
 import type { Edit } from "../edit/edit";
@@ -42,6 +43,10 @@ export function versionWithin(version: Version, maxBytes: number, ...users: stri
       return bytes <= maxBytes;
     }),
   );
+}
+
+export function readVersion(input: ByteReader): Version {
+  return new Map(input.readList(() => [input.readAuthor(), input.readInt()] as const));
 }
 
 /** Equal versions have equal bytes. */

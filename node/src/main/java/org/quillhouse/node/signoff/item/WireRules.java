@@ -190,7 +190,7 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
         Boolean.TRUE.equals(filed.onlyItem())
             && signOffs.histories().stream().anyMatch(it -> !it.all().isEmpty() && !it.isKilled());
     return isSecond
-        ? refusal("A colleague has just sent this story. Look at that item, and update it.")
+        ? refusal("A colleague has just sent this story. Look at that item first.")
         : Optional.empty();
   }
 

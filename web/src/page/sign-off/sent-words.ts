@@ -1,0 +1,182 @@
+import { type AttributedText, covers, type Story, type Version } from "../../laptop";
+import { locate } from "../anchored-range";
+import { formsOf, originalsIn } from "../comments/copied-words";
+import { possibleSentencesOf } from "../review/sentences";
+import { versionNamed } from "../saved-version";
+import type { Range } from "./excerpt";
+import type { ItemHistory } from "./sign-off-history";
+import type { SignOff } from "./sign-offs";
+import { anchorOf, isFrom, type PlacedTake, placeTakes, spentBy } from "./takes";
+
+/** A shorter sentence, such as "Yes.", says nothing of where it came from, unless it is all of an item. */
+const TELLING_LENGTH = 12;
+
+/** Words that have not gone out, between those that have. */
+export interface Unsent extends Range {
+  /** The number of the take that follows them, 0 if other sent words do, and undefined if none do. */
+  before: number | undefined;
+}
+
+/**
+ * Which of a story's words are in which of its items, as of one moment.
+ *
+ * Words are followed by their characters, through edits, moves and copies. A killed item is also known by its
+ * sentences, since those must not go again however they came back. So is an item whose characters cannot be found.
+ */
+export class SentWords {
+  readonly takes: readonly PlacedTake[];
+  /** Those that are known by their text, which has not come. */
+  readonly uncompared: ItemHistory[] = [];
+  readonly #text: string;
+  readonly #places = new Map<ItemHistory, Range[]>();
+  readonly #bySentence = new Map<string, ItemHistory[]>();
+  readonly #repeated = new WeakMap<Range, Set<ItemHistory>>();
+
+  /** @param texts by the ids of their sign-offs */
+  constructor(
+    story: Story,
+    text: string,
+    items: readonly ItemHistory[],
+    texts: ReadonlyMap<string, string>,
+  ) {
+    this.#text = text;
+    this.takes = placeTakes(story, text, items);
+    for (const item of items) {
+      this.#places.set(item, placesOf(story, item));
+      if (!isKnownByText(story, item)) continue;
+      const sent = texts.get(item.lastWords.id);
+      if (sent === undefined) this.uncompared.push(item);
+      else this.#learn(item, sentencesIn(sent));
+    }
+  }
+
+  /** The items that have some of the words which this range would send under this headline. */
+  repeatedIn(range: Range, headline: string): ItemHistory[] {
+    const inText = this.#repeated.get(range) ?? this.#sharing(range);
+    this.#repeated.set(range, inText);
+    // Takes share their story's headline, so one counts as words only where it stands for an item.
+    const hasHeadline = ({ state, lastWords, signOffs }: ItemHistory) =>
+      (state === "killed" ? signOffs : [lastWords]).some(
+        (it) =>
+          it.words &&
+          it.fields.headline?.trim() === headline.trim() &&
+          (range.from === range.to ||
+            (state === "killed" && (!hasText(it) || it.fields["own-headline"]))),
+      );
+    return [...this.#places.keys()].filter((item) => inText.has(item) || hasHeadline(item));
+  }
+
+  /** In the order of the text, without the white space at their ends. */
+  unsent(): Unsent[] {
+    const text = this.#text;
+    const takes = new Set(this.takes.map(({ item }) => item));
+    const spent = [
+      ...this.takes.map((take) => ({ ...spentBy(text, take), number: take.number })),
+      ...[...this.#places]
+        .flatMap(([item, places]) => (takes.has(item) ? [] : places))
+        .map((place) => trimmed(text, place))
+        .filter(isSome)
+        .map((place) => ({ ...withItsLines(text, place), number: 0 })),
+    ];
+    const gaps: Unsent[] = [];
+    let at = 0;
+    for (const { from, to, number } of spent.filter(isSome).sort((a, b) => a.from - b.from)) {
+      if (from > at) gaps.push({ ...trimmed(text, { from: at, to: from }), before: number });
+      at = Math.max(at, to);
+    }
+    gaps.push({ ...trimmed(text, { from: at, to: text.length }), before: undefined });
+    return gaps.filter(isSome);
+  }
+
+  #learn(item: ItemHistory, sentences: string[]): void {
+    for (const sentence of new Set(sentences)) {
+      if (sentence.length < TELLING_LENGTH && sentences.length > 1) continue;
+      const items = this.#bySentence.get(sentence) ?? [];
+      items.push(item);
+      this.#bySentence.set(sentence, items);
+    }
+  }
+
+  #sharing(range: Range): Set<ItemHistory> {
+    const text = this.#text;
+    const shares = ({ from, to }: Range) =>
+      /\S/.test(text.slice(Math.max(from, range.from), Math.min(to, range.to)));
+    const sentences =
+      this.#bySentence.size > 0 ? sentencesIn(text.slice(range.from, range.to)) : [];
+    return new Set([
+      ...this.takes.filter((take) => shares(spentBy(text, take))).map(({ item }) => item),
+      ...[...this.#places].filter(([, places]) => places.some(shares)).map(([item]) => item),
+      ...[...new Set(sentences)].flatMap((it) => this.#bySentence.get(it) ?? []),
+    ]);
+  }
+}
+
+/**
+ * The characters of an item cannot be found if its story has since been archived, if they were lost in a
+ * restore, or if it was a whole story with too many writers for its version to be recorded.
+ */
+export function isKnownByText(story: Story, { state, lastWords }: ItemHistory): boolean {
+  if (!hasText(lastWords)) return false;
+  if (state === "killed") return true;
+  return lastWords.excerpt ? !isFrom(story, lastWords.excerpt) : !versionOf(story, lastWords);
+}
+
+const hasText = ({ words }: SignOff) => words !== null && words.to > words.from;
+const isSome = (range: Range | undefined): range is Range => !!range && range.to > range.from;
+
+function versionOf(story: Story, { words }: SignOff): Version | undefined {
+  const version = words ? versionNamed(words.version) : undefined;
+  return version && covers(story.counts(), version) ? version : undefined;
+}
+
+/** Where the words of any of an item's versions stand, and every copy of them. */
+function placesOf(story: Story, { signOffs }: ItemHistory): Range[] {
+  const sent = signOffs.filter(hasText);
+  const excerpts = sent.flatMap(({ excerpt }) => anchorOf(excerpt) ?? []);
+  // Of the characters that still stand, a later whole story has all that an earlier one had.
+  const whole = sent.findLast((it) => !it.excerpt && versionOf(story, it));
+  const version = whole && versionOf(story, whole);
+  return [...excerpts, ...(version ? originalsIn(story, version) : [])]
+    .flatMap((words) => formsOf(story, words).map((form) => locate(story, form)))
+    .concat(
+      version
+        ? typedBy(
+            story.stretches(0, story.length, () => true),
+            version,
+          )
+        : [],
+    )
+    .filter(isSome);
+}
+
+/** Where the characters of a version stand. */
+function typedBy(stretches: readonly AttributedText[], version: Version): Range[] {
+  const ranges: Range[] = [];
+  for (const stretch of stretches) {
+    const { at, length, typed, typedLast } = stretch;
+    const count = version.get(typed.author) ?? 0;
+    if (length === 0 || count <= typed.step) continue;
+    const to = at + (count > typedLast.step ? length : stretch.unitsBefore(count));
+    const last = ranges.at(-1);
+    if (last?.to === at) last.to = to;
+    else ranges.push({ from: at, to });
+  }
+  return ranges;
+}
+
+/** With what has been typed against it, as a take has. */
+function withItsLines(text: string, place: Range): Range {
+  const lineEnd = text.indexOf("\n", place.to);
+  const from = text.lastIndexOf("\n", place.from) + 1;
+  return spentBy(text, { from, to: lineEnd < 0 ? text.length : lineEnd, sent: [place] });
+}
+
+function trimmed(text: string, range: Range): Range {
+  const words = text.slice(range.from, range.to);
+  const from = range.to - words.trimStart().length;
+  return { from, to: from + words.trim().length };
+}
+
+function sentencesIn(text: string): string[] {
+  return possibleSentencesOf(text).map(({ from, to }) => text.slice(from, to).replace(/\s+/g, " "));
+}
