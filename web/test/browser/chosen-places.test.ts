@@ -1,6 +1,6 @@
 import { afterEach, expect, test } from "vitest";
 import { arrive, forgive, savedText } from "./support/fixtures";
-import { copied, hasRows } from "./support/spreadsheet";
+import { command, copied, hasRows } from "./support/spreadsheet";
 import type { Tab } from "./support/tab";
 import { apartWith, replace, twoWith, warnings } from "./support/two-writers";
 
@@ -199,6 +199,7 @@ test("a caret at a row's start stays in that row when a colleague adds one above
     await tab.caretAfter("South");
     await tab.press("Home");
   }
+  await command(ana, "Add a row above");
   await ana.paste(copied("West|1|2|3", "\r\n"));
   await expect.poll(() => ben.text()).toContain("West");
 
@@ -296,6 +297,9 @@ test("no paste or key at a row's end, or over a cell, joins two figures or split
   const ana = await withTable();
   await ana.caretAfter("130");
   await ana.paste(copied("2023|1|2|3", "\r\n"));
+  await ana.page.getByText("Those cells reach past the last column.").waitFor();
+  await ana.press("Enter");
+  await ana.paste(copied("2023|1|2|3", "\r\n"));
   await ana.press("Delete");
   await ana.select("230");
   await ana.paste(copied("231\n331", "\r\n"));
@@ -335,7 +339,7 @@ test("a whole paragraph that is pasted at either end of a table is refused, and 
   expect(await ana.editor.locator(".style-row").count()).toBe(3);
 });
 
-test("a row with no closing break stays apart from the row that it is pasted before", async () => {
+test("a row with no closing break fills the row that it is pasted in, and joins no other", async () => {
   const ana = await withTable();
   await ana.caretAfter("210");
   await ana.press("Home");
@@ -343,7 +347,7 @@ test("a row with no closing break stays apart from the row that it is pasted bef
   await ana.editor.getByText("110").click({ clickCount: 3 });
   await ana.paste(copied("2021|2|3|4"));
 
-  await hasRows("2021|2|3|4\n2022|1|5|6\nSouth|210||230\n|310|320|330");
+  await hasRows("2021|2|3|4\n2022|1|5|6\n|310|320|330");
 });
 
 test("deleting a word takes the spaces at a cell's edge, and the cell stays apart", async () => {

@@ -99,7 +99,7 @@ test("what formatting alone says is spelled out, however a program writes it", a
     [
       '<table><tr><td>Ayr<br>"West"<td>12<tr><td><td><tr><td>Oban<td>3</table>',
       '"Ayr\n""West"""\t12\r\n\t\r\nOban\t3',
-      '\nAyr / "West"\t12\nOban\t3',
+      '\nAyr / "West"\t12\n\t\nOban\t3',
     ],
     [
       "<p><span style='mso-list:Ignore'>1.</span>Lee<p><span style='mso-list:\r\nIgnore'>2.</span>Ali",

@@ -45,6 +45,16 @@ test("case and whole words count when they are asked for", () => {
   expect(found(new Query("son", false, true), "John\u00adson, sons, Son")).toEqual(["Son"]);
 });
 
+test.each([
+  ["2", "41.2 2,850 2.5 1,2 .2 -2 2:30 1/2 2 400 2\u202f400 2’400 ٣٫2 12", 0],
+  ["200", "1,200 1 200 200,000 200.5", 0],
+  ["1,200", "1,200,000 21,200 1,200.5", 0],
+  ["2", "2, 2. (2) £2 2% 2\t400 3-2 2019 2 12 said.2", 9],
+  ["-2.5", "by -2.5, and -2.55", 1],
+])("as a whole word, %s is no part of a longer figure in %j", (typed, text, count) => {
+  expect(found(new Query(typed, false, true), text)).toHaveLength(count);
+});
+
 test("matches are those of a regular expression, wherever a slice ends", () => {
   const letters = (...unit: string[]) =>
     fc.string({ unit: fc.constantFrom(...unit), minLength: 1 });

@@ -76,6 +76,13 @@ test("a delete key changes only the caret's cell, however far it reaches, and th
 
     const { after, caret } = edited(text, { ...range, from: at, to: at }, "", { range: deleted });
 
+    const own = grid[cell.row] as string[];
+    if (grid.every((cells) => cells === own || cells.length < own.length) && after !== text) {
+      const withoutOne = (index: number) => grid.with(cell.row, own.toSpliced(index, 1));
+      const mended = [-1, 0, 1].map((way) => cell.column + way).filter((at) => own[at] === "");
+      if (gridIn(after)[cell.row]?.length !== own.length)
+        return void expect(mended.map(withoutOne)).toContainEqual(gridIn(after));
+    }
     const words = grid[cell.row]?.[cell.column] ?? "";
     const left = [...words].filter((each) => !text.slice(deleted.from, deleted.to).includes(each));
     expect(asShown(gridIn(after))).toEqual(withBlock(grid, cell, [[left.join("")]]));
@@ -85,7 +92,7 @@ test("a delete key changes only the caret's cell, however far it reaches, and th
   fc.assert(property, { numRuns: 10_000 });
 });
 
-test("a pasted block fills cells as in a spreadsheet, and whole rows replace no words", () => {
+test("a pasted block fills exactly its rectangle, as in a spreadsheet, or is refused past the last column", () => {
   const property = fc.property(pointed, shapes(3, 4), ({ text, grid, cell, range }, shape) => {
     const block: Grid = shape.map((cells, row) => cells.map((it, at) => it && `${row}${at}`));
     const clipboard = block.map((cells) => `${cells.join("\t")}\n`).join("");
@@ -93,17 +100,27 @@ test("a pasted block fills cells as in a spreadsheet, and whole rows replace no 
 
     const { after, refusal } = edited(text, { ...range, from: range.to }, clipboard);
 
-    if ((asShown(block)[0]?.length ?? 0) < (asShown(grid)[0]?.length ?? 0))
-      return void expect(refusal ? undefined : asShown(gridIn(after))).toEqual(
-        withBlock(grid, cell, block),
-      );
-    const filled = (rows: Grid) =>
-      rows.map((row) => row.join("|").replace(/\|*$/, "")).filter(Boolean);
-    const rows = filled(gridIn(after));
-    expect(rows.filter((row) => /\d/.test(row))).toEqual(filled(block));
-    expect(rows.filter((row) => !/\d/.test(row))).toEqual(filled(grid));
+    expect(refusal ? undefined : asShown(gridIn(after))).toEqual(
+      withBlock(grid, cell, asShown(block)),
+    );
   });
   fc.assert(property, { numRuns: 20_000 });
+});
+
+test.each([
+  ["A|B|C\n|[]Lib|4|13", "A|B|C\nLib|4|13"],
+  ["A|B|C\n[]|Lib|4|13", "A|B|C\nLib|4|13"],
+  ["A|B|C\nLib|4|[]|13", "A|B|C\nLib|4|13"],
+  ["A|B|C\nLib|4|13|[]", "A|B|C\nLib|4|13"],
+  ["A|B|C\nLib|4|[]13|8", "A|B|C\nLib|4|13|8"],
+  ["A|B|C\nLib|[]|13", "A|B|C\nLib||13"],
+])("in %j, Backspace removes only an empty cell of a row that is too long", (table, wanted) => {
+  const at = table.indexOf("[");
+  const before = table.replace("[]", "").replaceAll("|", "\t");
+
+  const { after } = edited(before, { from: at, to: at }, "", { range: { from: at - 1, to: at } });
+
+  expect(after.replaceAll("\t", "|")).toBe(wanted);
 });
 
 test("no edit of any selection joins two cells, splits a row or shifts a column", () => {
@@ -190,7 +207,11 @@ test.each([
   ["South|10 %[]|230", "20 %\n", "South|20 %|230"],
   ["South|[]21|230", "7\n", "South|7|230"],
   ["South|[210] seats|230", "7\n", "South|7 seats|230"],
-  ["South|[210|230]", "7\n", "South|7|"],
+  [
+    "South|[210|230]",
+    "7\n",
+    "Those cells do not have the shape of the selection. Click the first cell that they should fill.",
+  ],
 ])("in %j a spreadsheet's single cell %j joins no figure", (table, cell, wanted) => {
   expect(pasted(table, cell)).toBe(wanted);
 });

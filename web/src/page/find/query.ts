@@ -6,6 +6,9 @@ export const SLICE_LENGTH = 30_000;
 
 const ENDS_IN_WORD = /[\p{L}\p{N}_][\p{M}\u00ad]*$/u;
 const STARTS_IN_WORD = /^\u00ad*[\p{L}\p{N}_]/u;
+/** With its sign, its decimals and its groups, as in -1,200.5, .5, 12 400 or 2:30. */
+const FIGURE =
+  /(?:(?<![\p{L}\p{N}.])[-−+]?\.?)?(?:\p{N}{1,3}(?: \p{N}{3}(?!\p{N}))+|\p{N}+)(?:[.,:/⁄·'’٫٬\u00a0\u2009\u202f]\p{N}+)*/gu;
 /** How far beside a match to look for its accents, and for the rest of its word. */
 const CONTEXT_LENGTH = 16;
 
@@ -138,8 +141,12 @@ function withCapitals(
 }
 
 function splitsWord(doc: Text, at: number): boolean {
+  const before = doc.sliceString(Math.max(0, at - CONTEXT_LENGTH), at);
+  const after = doc.sliceString(at, at + CONTEXT_LENGTH);
   return (
-    ENDS_IN_WORD.test(doc.sliceString(Math.max(0, at - CONTEXT_LENGTH), at)) &&
-    STARTS_IN_WORD.test(doc.sliceString(at, at + CONTEXT_LENGTH))
+    (ENDS_IN_WORD.test(before) && STARTS_IN_WORD.test(after)) ||
+    [...(before + after).matchAll(FIGURE)].some(
+      ({ index, 0: { length } }) => index < before.length && before.length < index + length,
+    )
   );
 }

@@ -1,5 +1,5 @@
 import { isolateHistory } from "@codemirror/commands";
-import type { EditorState, Line } from "@codemirror/state";
+import type { EditorState, Line, Text } from "@codemirror/state";
 import type { EditorView, KeyBinding } from "@codemirror/view";
 import { type Layer, layerOf, ON, type Story, type Style } from "../../laptop";
 import { alreadyChosen } from "../editor/exact-deletes";
@@ -9,6 +9,7 @@ import { type Looks, looksAt } from "./edit-plan";
 import { gathering } from "./gathered-paragraphs";
 import { choose, pendingLooks } from "./kept-formatting";
 import { type Look, patch, patchesGiving } from "./patches";
+import { isRow, type ParagraphStyles, rowBeside, tableAround, widthOf } from "./table";
 
 /** The toolbar judges a longer selection by this much of it, since it looks after every change. */
 const JUDGED_LENGTH = 2_000;
@@ -62,6 +63,19 @@ export function setLook(
   return true;
 }
 
+/**
+ * Whether a paragraph style for this range would take some rows out of a table, and leave others.
+ * A later change of columns would then miss them.
+ */
+export function splitsTable(styles: ParagraphStyles, doc: Text, { from, to }: Range): boolean {
+  const last = doc.lineAt(from < to && doc.lineAt(to).from === to ? to - 1 : to);
+  const goesOn = (line: Line, way: -1 | 1) =>
+    isRow(styles, line) &&
+    rowBeside(doc, styles, line, way) !== undefined &&
+    widthOf(tableAround(doc, styles, line)) > 1;
+  return goesOn(doc.lineAt(from), -1) || goesOn(last, 1);
+}
+
 export function toggle(story: Story, view: EditorView, style: Style): boolean {
   const layer = layerOf(style);
   const look = layer === "paragraph" ? style : ON;
@@ -70,8 +84,15 @@ export function toggle(story: Story, view: EditorView, style: Style): boolean {
 }
 
 /** Whether a key may take this style off. A row's cells would be left with nothing to keep them apart. */
-export function comesOffByKey(style: Look, { text }: Line): boolean {
-  return !!style && !(style === "row" && text.includes("\t"));
+export function comesOffByKey(
+  style: Look,
+  styles: ParagraphStyles,
+  doc: Text,
+  line: Line,
+): boolean {
+  return (
+    !!style && !(style === "row" && (line.text.includes("\t") || splitsTable(styles, doc, line)))
+  );
 }
 
 /** Backspace at a paragraph's start takes its style off, and so does Enter in an empty one. */
@@ -81,8 +102,12 @@ export function paragraphKeys(story: Story): KeyBinding[] {
     const line = view.state.doc.lineAt(main.from);
     if (main.to > line.from || (mustBeEmpty && line.length > 0)) return false;
     return (
-      comesOffByKey(selectedLooks(story, view.state).paragraph, line) &&
-      setLook(story, view, main, "paragraph", undefined)
+      comesOffByKey(
+        selectedLooks(story, view.state).paragraph,
+        story.formatting,
+        view.state.doc,
+        line,
+      ) && setLook(story, view, main, "paragraph", undefined)
     );
   };
   return [

@@ -4,7 +4,7 @@ import { layerOf, type Story, type Style } from "../../laptop";
 import { redraw } from "../editor/unreported-selection";
 import { element, fill, say } from "../element";
 import { iconButton } from "../icons";
-import { paragraphKeys, selectedLooks, toggle } from "./commands";
+import { paragraphKeys, selectedLooks, splitsTable, toggle } from "./commands";
 import { copyOf, formattedCopy } from "./formatted-copy";
 import { keptFormatting, pendingLooks } from "./kept-formatting";
 import { askForLink, selectedLink } from "./link-dialog";
@@ -15,6 +15,8 @@ import { TableMenu } from "./table-menu";
 import { tableSelection } from "./table-selection";
 
 const ONLY_BODY = "Only the body has formatting. Put the caret there first.";
+const PART_OF_TABLE =
+  "That would split the table. Select the whole table to give it another style.";
 
 const MARKS_BEFORE_SHOWING = 300;
 /** These take about 5 ms. */
@@ -52,8 +54,16 @@ export class FormatBar {
     editor: () => EditorView,
     onRefused: (reason: string) => void,
   ) {
-    const apply = (style: Style) =>
-      style === "link" ? askForLink(story, editor()) : toggle(story, editor(), style);
+    const apply = (style: Style) => {
+      if (style === "link") return askForLink(story, editor());
+      const { state } = editor();
+      const addsRows = style === "row" && selectedLooks(story, state).paragraph !== "row";
+      const isRestyling = layerOf(style) === "paragraph" && !addsRows && !state.readOnly;
+      if (!isRestyling || !splitsTable(story.formatting, state.doc, state.selection.main))
+        return toggle(story, editor(), style);
+      onRefused(PART_OF_TABLE);
+      return true;
+    };
     this.#tableMenu = readOnly ? undefined : new TableMenu(story, editor, onRefused);
     for (const { style, label, key } of readOnly ? [] : TOOLS) {
       const tool = iconButton(style, label, () => {

@@ -12,10 +12,13 @@ import {
 import type { Range } from "../review/sentences";
 import { FROM_FIRST_CELL } from "./pasted-cells";
 import { type Styles, spansIn } from "./patches";
+import { cellAt, endOf } from "./table";
 import type { Edit } from "./table-rule";
 
 /** HTML would lose blank lines and exact spaces, so a copy also has the text and its spans. */
 const OWN_TYPE = "application/x-quillhouse+json";
+/** Says that a copy is a rectangle of whole cells, which its text may not show. */
+const CELLS_TYPE = "application/x-quillhouse-cells";
 
 /** Adds the formatting to the plain text that a view has put on the clipboard, or in a drag. */
 export function formattedCopy(copyIn: (doc: Text, range: Range) => FormattedText): Extension {
@@ -23,14 +26,17 @@ export function formattedCopy(copyIn: (doc: Text, range: Range) => FormattedText
     const listening = new AbortController();
     const { signal } = listening;
     let copied: FormattedText;
+    let isCells = false;
     const read = () => {
       const { doc, selection } = view.state;
       copied = copyIn(doc, selection.main.empty ? doc.lineAt(selection.main.head) : selection.main);
+      isCells = isRectangle(doc, selection.main);
     };
     const write = (event: ClipboardEvent | DragEvent) => {
       const data = "clipboardData" in event ? event.clipboardData : event.dataTransfer;
-      if (copied.spans.length > 0 && data?.getData("text/plain") === copied.text)
-        putOnClipboard(data, copied);
+      if (data?.getData("text/plain") !== copied.text) return;
+      if (copied.spans.length > 0) putOnClipboard(data, copied);
+      if (isCells && event.type !== "dragstart") data.setData(CELLS_TYPE, "true");
     };
     for (const type of ["copy", "cut", "dragstart"] as const) {
       // A cut has deleted the words by the time that it bubbles.
@@ -39,6 +45,20 @@ export function formattedCopy(copyIn: (doc: Text, range: Range) => FormattedText
     }
     return { destroy: () => listening.abort() };
   });
+}
+
+/** Whole rows at the story's end have no line break to take along, so they are taken for rows and not for cells. */
+function isRectangle(doc: Text, { from, to }: Range): boolean {
+  const [first, last] = [doc.lineAt(from), doc.lineAt(to)];
+  const lines = () => doc.sliceString(first.from, last.to).split("\n");
+  if (from === to || !first.text.includes("\t")) return false;
+  if (from === first.from && to === endOf(last))
+    return to < doc.length && lines().every((line) => line.includes("\t"));
+  return to <= first.to && cellAt(first, from).from === from && cellAt(first, to).to === to;
+}
+
+export function hasOwnCells(data: DataTransfer): boolean {
+  return data.types.includes(CELLS_TYPE);
 }
 
 export function putOnClipboard(data: DataTransfer, copied: FormattedText): void {

@@ -20,6 +20,15 @@ import type { Edit } from "./table-rule";
  */
 export const FROM_FIRST_CELL = "first";
 
+/** The value of each row of a `rectangle`. Any other row in a paste is from our own copy. */
+const OF_RECTANGLE = "rectangle";
+
+export const NO_PARAGRAPHS =
+  "A cell cannot hold paragraphs. Paste them outside the table, or copy only their words.";
+const MAY_BE_PARAGRAPHS =
+  "Those lines may be paragraphs, so they replace no other cells. Empty the cells first, or copy from a spreadsheet.";
+const OTHER_SHAPE =
+  "Those cells do not have the shape of the selection. Click the first cell that they should fill.";
 const TOO_WIDE =
   "Those cells reach past the last column. Paste further left, or add columns first.";
 const NOT_ONLY_CELLS = "That is a table with other paragraphs. Paste it outside this table.";
@@ -27,9 +36,24 @@ const OTHER_COLUMN = "Those cells run on into the next row, so they fit only in 
 
 const NOTHING: FormattedText = { text: "", spans: [] };
 
+/** Cells as a text to paste, with a line break after each row. */
+export function rectangle(rows: readonly FormattedText[][]): FormattedText {
+  const { text, spans } = joined(
+    rows.flatMap((cells) => [
+      ...cells.flatMap((cell, at) => (at > 0 ? ["\t", cell] : [cell])),
+      "\n",
+    ]),
+  );
+  const lines = linesOf(text.slice(0, -1)).map(
+    ({ from, to }): Span => ({ from, to: to + 1, style: "row", value: OF_RECTANGLE }),
+  );
+  return { text, spans: spans.filter(({ style }) => layerOf(style) !== "paragraph").concat(lines) };
+}
+
 /**
- * Whole rows are added, and take the place only of rows that are selected or empty. Anything narrower
- * fills the cells from the selection's first, as in a spreadsheet. Selected cells that it does not fill are emptied.
+ * Cell (r, c) of a paste replaces exactly the cell that is r rows and c columns from the selection's first, or the
+ * paste is refused. Whole rows are the exception, if they are our own copy or whole rows are selected: they take the
+ * place of the rows that are selected or empty, and the rest are added.
  *
  * @param edit its range is in one table
  * @param missing the caret's column, if its row lacks that
@@ -47,31 +71,50 @@ export function pastedCells(
   if (kinds.size > 0 && lines.some((line) => !isBlank(line) && !kinds.has(line.number)))
     return NOT_ONLY_CELLS;
   const inline = spans.filter(({ style }) => layerOf(style) !== "paragraph");
-  const block = lines.map((line) =>
-    cellsOf(line).map((cell) => ({
-      text: text.slice(cell.from, cell.to),
-      spans: spansBetween(inline, cell.from, cell.to, 0),
-    })),
-  );
   const put = (range: Range, parts: (FormattedText | string)[]): Edit => {
     const whole = joined(parts);
     return { ...range, ...whole, spans: edit.spans && whole.spans };
   };
 
-  const first = doc.lineAt(from);
-  const endsInRow = !text.endsWith("\n") && widthOf(lines.slice(-1)) < widthOf(lines);
+  const [first, last, ownWidth] = [doc.lineAt(from), doc.lineAt(to), widthOf(lines)];
+  const endsInRow = !text.endsWith("\n") && widthOf(lines.slice(-1)) < ownWidth;
   const runsOn = [...kinds.values()].includes(true) && (!kinds.get(1) || endsInRow);
-  const isRows = !runsOn && (widthOf(lines) >= width || (!!kinds.get(1) && text.endsWith("\n")));
+  const block = lines.map((line, index) => {
+    const cells = cellsOf(line).map((cell) => ({
+      text: text.slice(cell.from, cell.to),
+      spans: spansBetween(inline, cell.from, cell.to, 0),
+    }));
+    const isPartOfRow = runsOn && (index === 0 || (index === lines.length - 1 && endsInRow));
+    return cells.concat(Array(isPartOfRow ? 0 : ownWidth - cells.length).fill(NOTHING));
+  });
+
+  const selectsCells = /[\t\n]/.test(doc.sliceString(from, to));
+  const selectsRows = selectsCells && from === first.from && to === endOf(last);
+  const isOwn = kinds.size > 0 && !spans.some(({ value }) => value === OF_RECTANGLE);
+  const endsLines = !!kinds.get(1) && text.endsWith("\n");
+  const isRows = !runsOn && (endsLines || (ownWidth >= width && (isOwn || selectsRows)));
   const column = isRows ? 0 : (missing ?? columnAt(first, from));
-  const isOneCell = !isRows && block.length === 1 && block[0]?.length === 1;
-  if (isOneCell && from < to && !/[\t\n]/.test(doc.sliceString(from, to)))
+  const isOneCell = !isRows && block.length === 1 && ownWidth === 1;
+  if (isOneCell && from < to && !selectsCells)
     return [put({ from, to }, block[0] as FormattedText[])];
   const startOf = (index: number) => (runsOn && index > 0 ? 0 : column);
   if (runsOn && column + widthOf(lines.slice(0, 1)) !== width) return OTHER_COLUMN;
+  const selectsTable =
+    selectsRows && !rowBeside(doc, styles, first, -1) && !rowBeside(doc, styles, last, 1);
+  const fullWidth = isRows && selectsTable ? Math.max(width, ownWidth) : width;
   const overflows = (cells: FormattedText[], index: number) =>
-    cells.slice(width - startOf(index)).some((cell) => cell.text !== "");
-  if (!isRows && block.some(overflows)) return TOO_WIDE;
-  const fullWidth = isRows ? Math.max(width, widthOf(lines)) : width;
+    cells.slice(fullWidth - startOf(index)).some((cell) => cell.text !== "");
+  if (block.some(overflows)) return TOO_WIDE;
+  const endsWithSelection =
+    first.number + block.length - 1 === last.number &&
+    Math.min(startOf(block.length - 1) + (block.at(-1)?.length ?? 0), widthOf([last])) ===
+      columnAt(last, to) + 1;
+  if (selectsCells && !isRows && !endsWithSelection) return OTHER_SHAPE;
+  // Bare text says nothing of its source. A line of it with words and no tab may be a cell, or a paragraph.
+  const mayBeProse =
+    kinds.size === 0 &&
+    !selectsCells &&
+    lines.some((line) => /\p{L}/u.test(line.text) && !line.text.includes("\t"));
 
   const isFree = (row: Line) => isBlank(row) || (from < to && from <= row.from && endOf(row) <= to);
   const edits: Edit[] = [];
@@ -85,8 +128,9 @@ export function pastedCells(
     for (const [index, cell] of cells.entries()) {
       const words = wordsFor(index);
       const selected = { from: Math.max(from, cell.from), to: Math.min(to, cell.to) };
+      if (words && mayBeProse && placed > 0 && cell.from < cell.to) return MAY_BE_PARAGRAPHS;
       if (words) caretIndex = edits.push(put(cell, [words])) - 1;
-      else if (selected.from < selected.to && (!isRows || placed > 0))
+      else if (selected.from < selected.to && isRows && placed > 0)
         edits.push({ ...selected, text: "" });
     }
     if (!brought && placed === 0) break;

@@ -1,4 +1,4 @@
-/** The commands for rows and columns. Nothing else adds or removes a tab in a table. */
+/** The commands for rows and columns. Nothing else moves a cell to another column, but for the mending of a row that is too long. */
 import { isolateHistory } from "@codemirror/commands";
 import type { EditorState, Line, TransactionSpec } from "@codemirror/state";
 import { alreadyChosen, CHANGED, hasUnreadChange } from "../editor/exact-deletes";
@@ -18,10 +18,16 @@ import {
 } from "./table";
 import { type Edit, rowBelow } from "./table-rule";
 
+const SEVERAL_COLUMNS = "Columns are deleted one at a time. Click in the one that is to go.";
+const WOULD_SPLIT =
+  "A table of one column cannot have an empty row. Delete or fill such rows first.";
+
 /** The caret's cell, in its whole table. */
 interface Place {
   readonly rows: readonly Line[];
   readonly row: Line;
+  /** The last of the selected rows. */
+  readonly last: Line;
   readonly column: number;
   readonly width: number;
 }
@@ -39,11 +45,11 @@ export const TABLE_COMMANDS = {
   "Add a row below": ({ row, width }) => ({ edits: [rowBelow(row, width)], down: 1, column: 0 }),
   "Add a column before": (place) => addColumn(place, place.column),
   "Add a column after": (place) => addColumn(place, place.column + 1),
-  "Delete the row": ({ rows, row, column }) => {
-    const [above, below] = [-1, 1].map((way) => rows[rows.indexOf(row) + way]);
+  "Delete the row": ({ rows, row, last, column }) => {
+    const [above, below] = [rows[rows.indexOf(row) - 1], rows[rows.indexOf(last) + 1]];
     const range = below
       ? { from: row.from, to: below.from }
-      : { from: above ? endOf(above) : row.from, to: endOf(row) };
+      : { from: above ? endOf(above) : row.from, to: endOf(last) };
     return { edits: [{ ...range, text: "" }], down: above && !below ? -1 : 0, column };
   },
   "Delete the column": ({ rows, row, column, width }) => {
@@ -55,10 +61,13 @@ export const TABLE_COMMANDS = {
       const cells = cellsOf(each);
       const cell = cells[column];
       if (!cell) return [];
-      if (column > 0) return { from: cell.from - 1, to: cell.to, text: "" };
-      return cells.length > 1
-        ? { from: cell.from, to: cell.to + 1, text: "" }
-        : { ...cell, text: tabs(width - 2) };
+      const range =
+        column > 0
+          ? { from: cell.from - 1, to: cell.to }
+          : { from: cell.from, to: Math.min(cell.to + 1, endOf(each)) };
+      // An empty line would end the table.
+      const isAll = range.from === each.from && range.to === endOf(each);
+      return { ...range, text: isAll ? tabs(width - 2) : "" };
     });
     return { edits, down: 0, column: Math.min(column, width - 2) };
   },
@@ -85,19 +94,33 @@ export function tableCommand(
   const refusal = vetoOn(state) ?? refusalOfKeys(state);
   if (refusal !== undefined) return refusal;
   const { doc } = state;
-  const { from, column: missing } = cellSelection(state);
+  const { from, to, column: missing } = cellSelection(state);
   const row = doc.lineAt(from);
   if (!isRow(styles, row)) return "Put the caret in a table first.";
   const rows = tableAround(doc, styles, row, Infinity);
+  // A selection that ends where a row starts has nothing of that one.
+  const last = rows.findLast((each) => each === row || each.from < to) as Line;
+  const hasColumns = columnAt(row, from) !== columnAt(last, Math.min(to, last.to));
+  if (name === "Delete the column" && hasColumns) return SEVERAL_COLUMNS;
   const { edits, down, column } = TABLE_COMMANDS[name]({
     rows,
     row,
+    last,
     column: missing ?? columnAt(row, from),
     width: widthOf(rows),
   });
   if (edits.some((each) => hasUnreadChange(state, each))) return CHANGED;
   const changes = state.changes(edits.map(({ from, to, text }) => ({ from, to, insert: text })));
-  const cell = selectionOf(changes.apply(doc).line(row.number + down), column);
+  const result = changes.apply(doc);
+  const isEmptied = ({ number }: Line) => result.line(number).from === endOf(result.line(number));
+  if (
+    name === "Delete the column" &&
+    result.lines === doc.lines &&
+    rows.length > 1 &&
+    rows.some(isEmptied)
+  )
+    return WOULD_SPLIT;
+  const cell = selectionOf(result.line(row.number + down), column);
   return {
     changes,
     selection: { anchor: cell.to },

@@ -16,13 +16,11 @@ import { selectedLooks } from "./commands";
 import { formattedAs } from "./edit-plan";
 import { asMoved } from "./formatted-copy";
 import { refusalOfCells } from "./reshaped-tables";
-import { cellAt, isRow, tableAround, tabs, widthOf } from "./table";
+import { cellAt, tableAround, tabs, widthOf } from "./table";
 import { tableKeys } from "./table-keys";
 import { type Edit, keepingCells } from "./table-rule";
 
 const INPUT_METHOD_KEY = 229;
-const NO_PARAGRAPHS =
-  "A cell cannot hold paragraphs. Paste them outside the table, or copy only their words.";
 
 /** Holds each of the user's edits to the rule for tables. */
 export function tableInput(story: Story, onRefused: (reason: string) => void): Extension {
@@ -113,25 +111,7 @@ export function tableInput(story: Story, onRefused: (reason: string) => void): E
     return true;
   };
 
-  /** Paragraphs would pass for a column of cells, and replace figures. Bare text says nothing of its source, and may be one. */
-  const refusesParagraphs = ({ clipboardData: data }: ClipboardEvent, { state }: EditorView) => {
-    const isOwn = data?.types.some((type) => type.startsWith("application/x-quillhouse"));
-    const [html = "", plain = ""] = ["text/html", "text/plain"].map((type) => data?.getData(type));
-    const isProse =
-      (html !== "" || isOwn) &&
-      !/<table/i.test(html) &&
-      plain.includes("\n") &&
-      (!plain.includes("\t") || /<(p|li)\b/i.test(html));
-    const { from, to } = state.selection.main;
-    const isInTable =
-      isRow(story.formatting, state.doc.lineAt(from)) && to - from < state.doc.length;
-    if (!isProse || !isInTable || state.readOnly) return false;
-    onRefused(NO_PARAGRAPHS);
-    return true;
-  };
-
   return [
-    Prec.high(EditorView.domEventHandlers({ paste: refusesParagraphs })),
     // It runs last, on what is really to change. An edit that has become a suggestion has met the rule there.
     Prec.highest(EditorState.transactionFilter.of(keepCells)),
     ViewPlugin.define((view) => {

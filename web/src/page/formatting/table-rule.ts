@@ -1,6 +1,7 @@
 /**
  * The rule for every key, cut, paste, drop and replacement in a table, typed or suggested: **an edit changes
- * the words in cells, or adds or removes whole rows.** So nothing that it leaves changes its row or its column.
+ * the words in cells, or adds or removes whole rows.** So nothing that it leaves changes its row or its column, except
+ * in a row that is longer than all the others, which the user must be able to mend.
  *
  * `table-rule.test.ts` checks random edits against a grid that knows nothing of tabs.
  */
@@ -92,7 +93,7 @@ function fittedEdit(
   if (!isRow(styles, first)) return replacedWords(doc, styles, atFullWidth(edit));
   const table = tableAround(doc, styles, first);
   const width = widthOf(table);
-  if (text === "\n") return [entered(doc, table, first, edit)];
+  if (text === "\n" && !edit.spans?.length) return [entered(doc, table, first, edit)];
   if (text === "\t" && table.length === 1 && from === endOf(first) && from === to) return [edit];
   // A spreadsheet's empty cells come with their formatting.
   if (/^\t+$/.test(text) && !edit.spans?.length) return ONLY_TABS;
@@ -132,8 +133,33 @@ function deletedAtCaret(
   if (isEmpty(other) && Math.abs(other.number - own.number) === 1 && isRow(styles, own)) {
     if (at === own.from || at === endOf(own)) return edit;
   }
+  const surplus = isRow(styles, own) && surplusCell(doc, styles, own, at, edit);
+  if (surplus) return { ...surplus, text: "" };
   const room = isRow(styles, own) ? cellAt(own, at) : { from: own.from, to: endOf(own) };
   return { from: Math.max(room.from, edit.from), to: Math.min(room.to, edit.to), text: "" };
+}
+
+/**
+ * A merge can leave a row with more cells than any other. A delete key then takes an empty cell out of it:
+ * the caret's, or the one that the key points at. This gives the tab that goes.
+ */
+function surplusCell(
+  doc: Text,
+  styles: ParagraphStyles,
+  row: Line,
+  at: number,
+  key: Range,
+): Range | undefined {
+  const isEmpty = ({ from, to }: Range) => from === to;
+  const beside = key.from < at ? at - 1 : at + 1;
+  const pointsAtTab = doc.sliceString(Math.min(at, beside), Math.max(at, beside)) === "\t";
+  const cell = [cellAt(row, at), ...(pointsAtTab ? [cellAt(row, beside)] : [])].find(isEmpty);
+  const others = cell ? tableAround(doc, styles, row).filter((each) => each !== row) : [];
+  if (!cell || others.length === 0 || widthOf([row]) <= Math.max(2, widthOf(others)))
+    return undefined;
+  // The tab after it goes, so that a Backspace that is held down stops at the start of the next cell.
+  const from = cell.to < endOf(row) ? cell.to : cell.from - 1;
+  return { from, to: from + 1 };
 }
 
 /** Enter adds a row. It leaves the table at its very start, and from a last row that is empty. */

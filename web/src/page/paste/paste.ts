@@ -1,10 +1,13 @@
-import type { Extension } from "@codemirror/state";
+import type { EditorState, Extension } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import type { FormattedText, Story } from "../../laptop";
 import { drawId } from "../../laptop/store/logs";
+import { wantedText } from "../editor/joint-edit";
 import { ownCopyIn } from "../formatting/formatted-copy";
-import { isRow } from "../formatting/table";
+import { cellAt, isRow } from "../formatting/table";
+import type { Range } from "../review/sentences";
 import { filtered, insertion } from "./insertion";
+import { intoCells } from "./into-cells";
 import { spellOut } from "./spell-out";
 import { readTextFiles } from "./text-files";
 
@@ -25,16 +28,25 @@ export interface PasteListener {
 export function truthfulPaste({ onRefused, onDoubt }: PasteListener, story: Story): Extension {
   const isBody = story.sectionName === "body";
   const editorId = drawId();
-  const textOf = (data: DataTransfer): FormattedText => {
-    const own = isBody && ownCopyIn(data);
+  /** The text, or why it is refused. It goes to `dropAt`, or else in place of the selection. */
+  const textOf = (
+    data: DataTransfer,
+    state: EditorState,
+    dropAt?: Range,
+  ): FormattedText | string => {
+    const [plain, html] = [plainTextOf(data), data.getData("text/html")];
+    const cell = isBody && cellUnder(story, state, dropAt);
+    const own = isBody && !cell && ownCopyIn(data);
     if (own) return own;
-    const { text, spans, doubt } = spellOut(
-      plainTextOf(data),
-      data.getData("text/html"),
-      isBody ? "body" : "lines",
-    );
-    if (doubt) onDoubt(doubt);
-    return { text, spans: isBody ? spans : [] };
+    const spelled = cell
+      ? intoCells(data, plain, cell.isCaret ? cell : undefined)
+      : spellOut(plain, html, isBody ? "body" : "lines");
+    if (typeof spelled === "string") return spelled;
+    if (spelled.doubt) onDoubt(spelled.doubt);
+    // One cell is no table, so outside a row nothing else would take off the line break that ends it.
+    const isLoneCell = !cell && /<table/i.test(html);
+    const text = isLoneCell ? spelled.text.replace(/^([^\t\r\n]+)(\r\n?|\n)$/, "$1") : spelled.text;
+    return { text, spans: isBody ? spelled.spans : [] };
   };
   return [
     EditorView.clipboardInputFilter.of(withoutControls),
@@ -49,17 +61,14 @@ export function truthfulPaste({ onRefused, onDoubt }: PasteListener, story: Stor
       paste({ clipboardData }, view) {
         const { state } = view;
         if (!clipboardData || state.readOnly) return false;
-        const pasted = filtered(textOf(clipboardData), state);
-        const line = state.doc.lineAt(state.selection.main.to);
-        // One cell is no table, so outside a row nothing else would take off the line break that ends it.
-        const isLoneCell =
-          /<table/i.test(clipboardData.getData("text/html")) &&
-          !(isBody && isRow(story.formatting, line));
-        const text = isLoneCell ? pasted.text.replace(/^([^\t\n]+)\n$/, "$1") : pasted.text;
+        const given = textOf(clipboardData, state);
+        const pasted = typeof given === "string" ? given : filtered(given, state);
+        if (typeof pasted === "string") onRefused(pasted);
         // Some programs put a space or a line break beside a picture.
-        if ((clipboardData.files.length > 0 ? text.trim() : text) === "") onRefused(NO_TEXT);
+        else if ((clipboardData.files.length > 0 ? pasted.text.trim() : pasted.text) === "")
+          onRefused(NO_TEXT);
         else
-          view.dispatch(insertion(story, state, state.selection.main, { ...pasted, text }, false), {
+          view.dispatch(insertion(story, state, state.selection.main, pasted, false), {
             userEvent: "input.paste",
             scrollIntoView: true,
           });
@@ -78,10 +87,12 @@ export function truthfulPaste({ onRefused, onDoubt }: PasteListener, story: Stor
         // CodeMirror moves a passage of this text, unless this key is held.
         const isCopy = /Mac/.test(navigator.platform) ? event.altKey : event.ctrlKey;
         if (dataTransfer.getData(SOURCE_TYPE) === editorId && !isCopy) return false;
-        const dropped = textOf(dataTransfer);
-        if (dropped.spans.length === 0 && dropped.text === dataTransfer.getData("text/plain"))
+        const from = view.posAtCoords({ x: event.clientX, y: event.clientY }, false);
+        const dropped = textOf(dataTransfer, view.state, { from, to: from });
+        if (typeof dropped === "string") onRefused(dropped);
+        else if (dropped.spans.length === 0 && dropped.text === dataTransfer.getData("text/plain"))
           return false;
-        dropText(story, dropped, event, view);
+        else dropText(story, dropped, event, view);
         return true;
       },
     }),
@@ -107,6 +118,18 @@ export function spellOutPastesInBoxes(onDoubt: (doubt: string) => void): void {
     if (text !== "")
       document.execCommand("insertText", false, hasLines ? text : text.replace(/\s+/g, " "));
   });
+}
+
+/** The cell in which a drop or the selection begins, if any. A paste over the whole story is in none. */
+function cellUnder(story: Story, state: EditorState, dropAt: Range | undefined) {
+  const wanted = dropAt ? undefined : state.facet(wantedText)[0]?.(state);
+  const { doc, styles } = wanted?.selection ? wanted : { doc: state.doc, styles: story.formatting };
+  const { from, to } = dropAt ?? wanted?.selection ?? state.selection.main;
+  const row = doc.lineAt(from);
+  if (!isRow(styles, row) || to - from === doc.length) return undefined;
+  const cell = cellAt(row, from);
+  const [before, after] = [doc.sliceString(cell.from, from), doc.sliceString(from, cell.to)];
+  return { before, after, isCaret: from === to };
 }
 
 function plainTextOf(data: DataTransfer): string {

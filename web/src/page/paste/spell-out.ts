@@ -35,12 +35,15 @@ const QUOTATION_MARK = /\p{Quotation_Mark}/u;
 
 type Spelling = (text: AlignedText, letters: Letters) => void;
 
-/** A box of one line gets no links' addresses, and only the body has styles. */
-export type Destination = "line" | "lines" | "body";
+/** A box of one line gets no links' addresses, and only the body and its cells have styles. */
+export type Destination = "line" | "lines" | "body" | "cells";
 
 export interface SpelledOut extends FormattedText {
   /** For the user: why the text may not state what its source did. */
   doubt: string | undefined;
+  page?: CopiedPage;
+  /** Where some of the page's letters are in the text, if they are. */
+  rangeOf?(letters: Letters): Letters | undefined;
 }
 
 /** Either `plain` or `html` may be empty. */
@@ -48,13 +51,14 @@ export function spellOut(plain: string, html: string, into: Destination): Spelle
   if (html === "") return { text: plain, spans: [], doubt: undefined };
   const page = new CopiedPage(html, plain);
   const text = new AlignedText(apartFromIcons(unquoted(plain, page), page) || page.text, page.text);
-  const [numbers, cells] = [listNumbers(page), cellStarts(page)];
+  const hasStyles = into === "body" || into === "cells";
+  const [numbers, cells] = [listNumbers(page), cellStarts(page, into === "cells" ? 1 : 2)];
   const starts = [...page.elements].filter(([, { from }]) => from === 0).map(([it]) => it);
   let doubt = starts.some(hasShortFirstRow) ? CUT_SHORT : undefined;
-  const items = into === "body" ? styleLists(page, text, numbers) : new Map<Element, Span>();
+  const items = hasStyles ? styleLists(page, text, numbers) : new Map<Element, Span>();
   if ([...numbers].some(([item, number]) => !number && items.get(item)?.style !== "number"))
     doubt = UNNUMBERED;
-  const spans = (into === "body" ? stylesOf(page) : [])
+  const spans = (hasStyles ? stylesOf(page) : [])
     .flatMap((span) => {
       const found = text.find(span);
       if (!found && span.style === "link" && span.from < span.to) doubt = NOT_FOUND;
@@ -89,7 +93,7 @@ export function spellOut(plain: string, html: string, into: Destination): Spelle
     if (element.matches("q") && !plain.includes(`"${element.textContent}"`)) spell(quoted(element));
     if (element.matches("figure:has(img, picture, video) > figcaption"))
       spell(between("[Picture caption: ", "]"));
-    if (address && (into === "body" ? !linkOf(element) : into === "lines"))
+    if (address && (hasStyles ? !linkOf(element) : into === "lines"))
       spell(between("", ` (${address})`));
     if (beginsStrike(element, page)) spell(between("[struck out: ", "]"));
     if (number && !items.has(element)) spell(numbered(number), letters.from + 1);
@@ -106,11 +110,29 @@ export function spellOut(plain: string, html: string, into: Destination): Spelle
   if (page.hasPicture) doubt ??= NO_PICTURE;
   if (page.lacksStyles) doubt = doubt ? `${doubt} ${NO_STYLE_SHEET}` : NO_STYLE_SHEET;
   const locate = text.locator();
+  const rangeOf = (letters: Letters) => {
+    const found = text.find(letters);
+    return found && locate(found);
+  };
+  const emptyRows = [...cells].flatMap(([cell, start]) => {
+    const words = start.emptyRows.length > 0 && rangeOf(page.elements.get(cell) as Letters);
+    return words ? spansOfEmptyRows(start, words.from) : [];
+  });
   return {
     text: text.toString(),
-    spans: spans.map((span) => ({ ...span, ...locate(span) })),
+    spans: spans.map((span) => ({ ...span, ...locate(span) })).concat(emptyRows),
     doubt,
+    page,
+    rangeOf,
   };
+}
+
+/** @param at where the words of the cell after them begin */
+function spansOfEmptyRows({ emptyRows, tabs }: CellStart, at: number): Span[] {
+  return emptyRows.map(({ length }, index) => {
+    const from = at - tabs - (index + 1) * (length + 1);
+    return { from, to: from + length, style: "row", value: ON };
+  });
 }
 
 /** By an element or a style that says just that. */
@@ -176,11 +198,12 @@ function numbered(number: string): Spelling {
 }
 
 /** A row is one line, so a slash stands for each line break within a cell. An empty line would end the table. */
-function inColumn({ isFirst, isInFirstRow, tabs }: CellStart): Spelling {
+function inColumn({ isFirst, isInFirstRow, emptyRows, tabs }: CellStart): Spelling {
   return (text, { from, to }) => {
     const lineBreaks = (gap: string) => gap.replace(/[^\r\n]/g, "") || (from > 0 ? "\n" : "");
     const start = (gap: string) =>
-      (!isFirst ? "" : isInFirstRow ? lineBreaks(gap) : "\n") + "\t".repeat(tabs);
+      (!isFirst ? "" : isInFirstRow ? lineBreaks(gap) : ["", ...emptyRows, ""].join("\n")) +
+      "\t".repeat(tabs);
     text.changeGaps({ from, to: from + 1 }, start);
     text.changeGaps({ from: from + 1, to }, (gap) =>
       /[\r\n]/.test(gap) ? " / " : gap.replaceAll("\t", " "),

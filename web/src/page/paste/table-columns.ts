@@ -1,6 +1,6 @@
 import { type CopiedPage, lettersOf } from "./copied-page";
 
-const QUOTED_CELL = /(?<=^|[\t\r\n])"([^"]*(?:""[^"]*)*)"(?=$|[\t\r\n])/g;
+export const QUOTED_CELL = /(?<=^|[\t\r\n])"([^"]*(?:""[^"]*)*)"(?=$|[\t\r\n])/g;
 
 /**
  * In their plain text, spreadsheets put quotes around a cell that has a line break, and double those
@@ -18,19 +18,22 @@ export interface CellStart {
   isFirst: boolean;
   /** Whether no row above it has any words. */
   isInFirstRow: boolean;
+  /** The line of each empty row between its row and the last that has words. */
+  emptyRows: string[];
   tabs: number;
 }
 
-/**
- * The tabs that keep each cell of the page's tables in its column, past empty and merged cells. A
- * table that only lays a page out is skipped: it says so, holds another, or has a single column.
- */
-export function cellStarts(page: CopiedPage): Map<Element, CellStart> {
-  const tables = [...page.elements.keys()]
+/** A table that only lays a page out is skipped: it says so, holds another, or has too few columns. */
+export function dataTables(page: CopiedPage, leastColumns: number): HTMLTableElement[] {
+  return [...page.elements.keys()]
     .filter((element) => element instanceof HTMLTableElement)
     .filter((table) => !table.matches("[role=presentation], :has(table)"))
-    .filter(({ rows }) => [...rows].some(({ cells }) => cells.length > 1));
-  return new Map(tables.flatMap((table) => [...startsIn(table, page)]));
+    .filter(({ rows }) => [...rows].some(({ cells }) => cells.length >= leastColumns));
+}
+
+/** The tabs and line breaks that keep each cell of the page's tables in its place, past empty and merged cells. */
+export function cellStarts(page: CopiedPage, leastColumns: number): Map<Element, CellStart> {
+  return new Map(dataTables(page, leastColumns).flatMap((table) => [...startsIn(table, page)]));
 }
 
 /** Whether this is a table whose first row has fewer columns than its second. */
@@ -41,30 +44,40 @@ export function hasShortFirstRow(element: Element): boolean {
   return first < second;
 }
 
-function* startsIn(table: HTMLTableElement, page: CopiedPage): Generator<[Element, CellStart]> {
+/** The rows that are shown, all of one width. A merged cell is in the first of its places, and nothing is in the others. */
+export function gridOf(table: HTMLTableElement, page: CopiedPage): (Element | undefined)[][] {
+  const isShown = (element: Element) => page.elements.has(element);
   /** For each column, the first row that no cell from above reaches into. */
-  const freeFrom: number[] = [];
-  let firstRow: number | undefined;
-  for (const [row, { cells }] of [...table.rows].entries()) {
+  let freeFrom: number[] = [];
+  let [width, group]: [number, Element | null] = [0, null];
+  const grid = [...table.rows].filter(isShown).map(({ cells, parentElement }, row) => {
+    // No cell reaches beyond its own head, body or foot.
+    if (parentElement !== group) [freeFrom, group] = [[], parentElement];
+    const placed: Element[] = [];
     let column = 0;
-    let lastFilled: number | undefined;
-    for (const cell of cells) {
-      const letters = page.elements.get(cell);
-      if (!letters) continue;
+    for (const cell of [...cells].filter(isShown)) {
       while ((freeFrom[column] ?? 0) > row) column++;
-      if (letters.from < letters.to) {
-        firstRow ??= row;
-        yield [
-          cell,
-          {
-            isFirst: lastFilled === undefined,
-            isInFirstRow: row === firstRow,
-            tabs: column - (lastFilled ?? 0),
-          },
-        ];
-        lastFilled = column;
-      }
-      for (let i = 0; i < cell.colSpan; i++) freeFrom[column++] = row + cell.rowSpan;
+      placed[column] = cell;
+      for (let i = 0; i < cell.colSpan; i++) freeFrom[column++] = row + (cell.rowSpan || Infinity);
+    }
+    width = Math.max(width, column);
+    return placed;
+  });
+  return grid.map((row) => Array.from({ length: width }, (_, column) => row[column]));
+}
+
+function* startsIn(table: HTMLTableElement, page: CopiedPage): Generator<[Element, CellStart]> {
+  let lastRow: number | undefined;
+  for (const [row, cells] of gridOf(table, page).entries()) {
+    const [isInFirstRow, between] = [lastRow === undefined, row - 1 - (lastRow ?? row - 1)];
+    let lastFilled: number | undefined;
+    for (const [column, cell] of cells.entries()) {
+      const letters = cell && page.elements.get(cell);
+      if (!letters || letters.from === letters.to) continue;
+      const isFirst = lastFilled === undefined;
+      const emptyRows = Array(isFirst ? between : 0).fill("\t".repeat(cells.length - 1));
+      yield [cell, { isFirst, isInFirstRow, emptyRows, tabs: column - (lastFilled ?? 0) }];
+      [lastRow, lastFilled] = [row, column];
     }
   }
 }

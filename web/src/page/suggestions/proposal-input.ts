@@ -94,7 +94,9 @@ export function proposalInput(
     const line = here.proposal.doc.lineAt(here.to);
     const { from, to } = line;
     if (from < here.to || (mustBeEmpty && from < to)) return false;
-    if (!comesOffByKey(here.proposal.paragraphStyle(from, to), line)) return false;
+    const { proposal } = here;
+    if (!comesOffByKey(proposal.paragraphStyle(from, to), proposal, proposal.doc, line))
+      return false;
     unstyle(from);
     return true;
   };
