@@ -28,7 +28,11 @@ launch() {
     node | up)
       # `up` hands its own options on to its nodes.
       options+=("@$node_options")
-      [[ $1 == node ]] && choose_heap "$(resident_share "$(nodes_on_a_host "${2:-}")")"
+      if [[ $1 == node ]]; then
+        local limit
+        limit=$(container_limit)
+        choose_heap "$(resident_share "$(nodes_on_a_host "${2:-}")" "$limit")" "$limit"
+      fi
       # On one processor, two threads of the collector would only wait for each other.
       [[ $(nproc 2>/dev/null) == 1 ]] && options+=(-XX:ParallelGCThreads=1)
       # A cache that does not suit this JVM or its options is ignored. But the machine code in one
@@ -51,7 +55,7 @@ launch() {
   local extra
   read -d '' -ra extra <<<"${QUILLHOUSE_JAVA_OPTS:-}" || true
   [[ ${QUILLHOUSE_JAVA_OPTS:-} =~ \+Use[A-Za-z1]+GC ]] && options+=(-XX:-UseG1GC -XX:-UseZGC)
-  [[ ${QUILLHOUSE_JAVA_OPTS:-} =~ -Xmx[12]?[0-9]{1,2}[mM] ]] &&
+  [[ ${QUILLHOUSE_JAVA_OPTS:-} =~ (-Xmx|-XX:MaxHeapSize=)[12]?[0-9]{1,2}[mM] ]] &&
     options+=(-XX:InitialHeapSize=16m -XX:MinHeapSize=16m -XX:NewSize=8m -XX:MaxNewSize=32m)
 
   exec "$JAVA_HOME/bin/java" "${options[@]}" ${extra[@]+"${extra[@]}"} -cp "$class_path" "$main" "$@"

@@ -11,6 +11,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quillhouse.trials.cluster.Launcher;
 
 /// The heap that `release/heap.sh` chooses.
@@ -31,9 +33,9 @@ final class HeapChoiceTest {
   }
 
   @Test
-  void spareMemoryIsRoomForGarbageAndLeavesTheLimitsAsTheyAre() {
+  void spareMemoryLeavesTheLimitsOnOneTextAsTheyAre() {
     assertThat(optionsFor(2, 20_000, ""))
-        .contains("-Xmx1536m", "-XX:MaxNewSize=256m", "-Dquillhouse.budgetMegabytes=512");
+        .contains("-Xmx1536m", "-XX:MaxNewSize=256m", "-Dquillhouse.limitsMegabytes=512");
     assertThat(optionsFor(2, 1_400, "")).contains("-Xmx1100m");
   }
 
@@ -47,7 +49,47 @@ final class HeapChoiceTest {
     assertThat(optionsFor(2, 20_000, "-Xmx4g -Xmx200m")).isEmpty();
     assertThat(optionsFor(2, 600, "-Xmx4g"))
         .contains("-XX:MaxNewSize=256m")
-        .doesNotContain("-Xmx", "budgetMegabytes");
+        .doesNotContain("-Xmx", "limitsMegabytes");
+  }
+
+  @Test
+  void anOperatorsHeapCountsHoweverItIsSpelled() {
+    assertThat(optionsFor(2, 20_000, "-XX:MaxHeapSize=600m")).isEmpty();
+    assertThat(optionsFor(2, 20_000, "-Xmx1258291200"))
+        .contains("-XX:InitialHeapSize=1200m")
+        .doesNotContain("-Xmx");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0::/, memory.max",
+    "0::/system.slice/quillhouse@n1.service, system.slice/quillhouse@n1.service/memory.max",
+    "0::/system.slice/quillhouse@n1.service, system.slice/memory.max",
+    "4:memory:/docker/f00d, memory/memory.limit_in_bytes",
+    "'4:cpu,memory:/pods/a/b', memory/pods/a/memory.limit_in_bytes"
+  })
+  void theLimitOfAnyGroupAroundTheNodeIsFound(String group, String file) throws IOException {
+    write("proc/self/cgroup", "9:name=systemd:/other\n" + group);
+    write("sys/fs/cgroup/other/memory.max", "1048576");
+    write("sys/fs/cgroup/memory.max", "max");
+    write("sys/fs/cgroup/memory/memory.limit_in_bytes", "9223372036854771712");
+    assertThat(run("", "container_limit '" + dir + "'")).isEmpty();
+
+    write("sys/fs/cgroup/" + file, String.valueOf(640 << 20));
+
+    assertThat(run("", "container_limit '" + dir + "'")).isEqualTo("640");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 640, -Xmx384m", "1, 750, -Xmx450m", "1, 900, ''", "3, 4096, ''"})
+  void nodesFitTheirContainer(int nodes, int limit, String options) {
+    String choose = "choose_heap $(resident_share %d %d) %d".formatted(nodes, limit, limit);
+    assertThat(run("", choose + "; echo ${options[*]}")).isEqualTo(options);
+  }
+
+  private void write(String file, String line) throws IOException {
+    Files.createDirectories(dir.resolve(file).getParent());
+    Files.writeString(dir.resolve(file), line + "\n");
   }
 
   private String nodesOnAHost(int nodes, IntFunction<String> url) throws IOException {
