@@ -1,5 +1,7 @@
 package org.quillhouse.node.api;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -41,6 +43,7 @@ public record NodeStatus(
     List<Shard> shards,
     List<Bucket> saves)
     implements Json.OfAnyRelease {
+  private static final int MOST_NAMED = 20;
 
   /// One shard's placement, and this node's own part in it. The names are those of the JSON.
   ///
@@ -134,6 +137,14 @@ public record NodeStatus(
             faults.add(
                 "the story %s is too large to load, and needs a heap of about %d MB"
                     .formatted(story, Math.ceilDiv(heapBytes, 32 << 20) * 32)));
+    List<String> takingTurns = node.storiesTakingTurns();
+    if (!takingTurns.isEmpty()) {
+      faults.add(
+          "needs a larger heap, since stories wait for their turns in memory (%d): %s"
+              .formatted(
+                  takingTurns.size(),
+                  takingTurns.stream().limit(MOST_NAMED).collect(joining(", "))));
+    }
     List<String> awaited = node.awaitedAtFirstStart();
     if (!awaited.isEmpty()) {
       faults.add(

@@ -55,7 +55,13 @@ public sealed interface ReplicationRequest extends Request.FromNodeOnSubscriptio
 
   /// An edit, a read or a repair at the asker is waiting for the story. For the next second, it
   /// goes ahead of stories of lower need if the receiver is short of memory.
-  record Needed(int subscriptionId, Need need) implements ReplicationRequest {}
+  ///
+  /// @param sinceEpochMillis since when the asker has been unable to serve the story
+  record Needed(int subscriptionId, Need need, long sinceEpochMillis)
+      implements ReplicationRequest {
+    /// The asker can serve the story without the receiver, or the need is too slight for a turn.
+    public static final long NOT_HELD_UP = Long.MAX_VALUE;
+  }
 
   /// A guest says that `user`, whose edits it is about to offer, has an editor's token.
   record Editor(int subscriptionId, String user) implements ReplicationRequest {}

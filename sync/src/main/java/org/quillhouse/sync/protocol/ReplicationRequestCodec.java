@@ -81,9 +81,10 @@ final class ReplicationRequestCodec {
         begin(out, PACE, subscriptionId);
         out.writeBoolean(awaited);
       }
-      case Needed(int subscriptionId, Need need) -> {
+      case Needed(int subscriptionId, Need need, long sinceEpochMillis) -> {
         begin(out, NEEDED, subscriptionId);
         out.writeVarint(need.ordinal());
+        out.writeLong(sinceEpochMillis);
       }
       case Editor(int subscriptionId, String user) -> {
         begin(out, EDITOR, subscriptionId);
@@ -113,7 +114,8 @@ final class ReplicationRequestCodec {
       case PROBE -> new Probe(in.readInt(), in.readVarint(), in.readBoolean());
       case TELL_DATED -> new TellDated(in.readInt(), ValueCodecs.readDated(in));
       case PACE -> new Pace(in.readInt(), in.readBoolean());
-      case NEEDED -> new Needed(in.readInt(), ValueCodecs.readEnum(in, Need.values()));
+      case NEEDED ->
+          new Needed(in.readInt(), ValueCodecs.readEnum(in, Need.values()), in.readLong());
       case ANNOUNCE -> new Announce(in.readInt(), readList(in, ValueCodecs::readPresence));
       case ACCESS_RECORDS -> new ReplicationRequest.AccessRecords(in.readInt(), in.readBytes());
       default -> throw new MalformedException("unknown kind of request: " + tag);

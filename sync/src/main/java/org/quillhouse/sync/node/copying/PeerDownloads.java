@@ -6,10 +6,10 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.node.memory.Demand;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.memory.MemoryQueue;
 import org.quillhouse.sync.node.memory.StoryNeeds;
-import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.ReplicationReply.Report;
 
 /// One story's [PeerDownload]s. Only one of them at a time brings a long backlog, and only once the
@@ -18,7 +18,8 @@ public final class PeerDownloads {
   private final LoadedStory story;
   private final MemoryQueue memoryQueue;
   private final StoryNeeds needs;
-  private final Supplier<Need> need;
+  private final Supplier<Demand> demand;
+  private final Runnable onKeptOut;
   private final Clock clock;
   private final List<PeerDownload> downloads = new ArrayList<>(3);
   private boolean lacksRoom;
@@ -30,12 +31,14 @@ public final class PeerDownloads {
       LoadedStory story,
       MemoryQueue memoryQueue,
       StoryNeeds needs,
-      Supplier<Need> need,
+      Supplier<Demand> demand,
+      Runnable onKeptOut,
       Clock clock) {
     this.story = story;
     this.memoryQueue = memoryQueue;
     this.needs = needs;
-    this.need = need;
+    this.demand = demand;
+    this.onKeptOut = onKeptOut;
     this.clock = clock;
   }
 
@@ -97,10 +100,15 @@ public final class PeerDownloads {
       memoryQueue.await(
           new MemoryQueue.Entry(
               story.id(),
+              story.isHome(),
               story.reservation(),
               () -> !story.isDropped(),
-              need,
-              () -> lacksRoom = false));
+              demand,
+              onKeptOut,
+              () -> {
+                lacksRoom = false;
+                story.residency().onRoomGranted();
+              }));
     }
     return !lacksRoom;
   }

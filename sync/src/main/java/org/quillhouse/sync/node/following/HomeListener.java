@@ -1,7 +1,7 @@
 package org.quillhouse.sync.node.following;
 
 import java.util.List;
-import org.quillhouse.sync.protocol.Need;
+import org.quillhouse.sync.node.memory.Demand;
 import org.quillhouse.sync.protocol.Presence;
 import org.quillhouse.text.edit.Author;
 
@@ -43,5 +43,8 @@ public interface HomeListener {
   boolean hasLaptopsOrGuests();
 
   /// Other nodes' needs are left out, or two homes would keep telling each other of theirs.
-  Need needHere();
+  Demand demandHere();
+
+  /// A home has said that the story is waiting for memory there.
+  void onHomeLacksMemory();
 }

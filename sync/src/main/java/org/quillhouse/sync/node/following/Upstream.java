@@ -11,6 +11,7 @@ import org.quillhouse.sync.node.copying.CopyProof;
 import org.quillhouse.sync.node.copying.PeerDownload;
 import org.quillhouse.sync.node.copying.PeerDownloads;
 import org.quillhouse.sync.node.copying.StorySync;
+import org.quillhouse.sync.node.memory.Demand;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.quorum.Objections;
 import org.quillhouse.sync.node.quorum.ReadQuorum;
@@ -18,7 +19,6 @@ import org.quillhouse.sync.node.quorum.WriteQuorum;
 import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.replica.UserShareLimits;
-import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Presence;
 import org.quillhouse.sync.protocol.ReplicationReply;
 import org.quillhouse.sync.protocol.ReplicationReply.Report;
@@ -231,6 +231,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
       }
       case ReplicationReply.Stale stale -> onStale(stale.author());
       case Reply.Reopen _ -> reopen();
+      case Reply.Elsewhere _ -> listener.onHomeLacksMemory();
       case Reply.Homes _,
           Reply.Saved _,
           Reply.Suspected _,
@@ -239,7 +240,6 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
           Reply.Fetch _,
           Reply.Returned _,
           Reply.Uploaded _,
-          Reply.Elsewhere _,
           Reply.SignedOff _,
           Reply.Nearer _,
           Reply.Denied _,
@@ -370,9 +370,10 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     return state == State.OPENING;
   }
 
-  void tellNeed(Need need) {
+  void tellNeed(Demand demand) {
     if (state != State.CLOSED) {
-      peer.send(new ReplicationRequest.Needed(subscriptionId, need));
+      peer.send(
+          new ReplicationRequest.Needed(subscriptionId, demand.need(), demand.sinceEpochMillis()));
     }
   }
 

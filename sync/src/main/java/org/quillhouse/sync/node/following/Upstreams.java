@@ -11,6 +11,7 @@ import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.cluster.Peers;
 import org.quillhouse.sync.node.copying.PeerDownloads;
 import org.quillhouse.sync.node.copying.StorySync;
+import org.quillhouse.sync.node.memory.Demand;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.quorum.ReadQuorum;
 import org.quillhouse.sync.node.replica.CheckedBatch;
@@ -235,6 +236,17 @@ public final class Upstreams {
     return homes;
   }
 
+  /// Whether the story can serve nobody until a download has ended, or a home has loaded it.
+  public boolean isHeldUp() {
+    int homes = sync.isInSync() ? 1 : 0;
+    boolean mayBeLoading = false;
+    for (Upstream upstream : upstreams) {
+      mayBeLoading |= upstream.mayBeLoading();
+      homes += upstream.isHealthy() && !upstream.mayBeLoading() ? 1 : 0;
+    }
+    return downloads.lacksRoom() || downloads.hasBulkSource() || (mayBeLoading && homes < 2);
+  }
+
   /// Whether this node has every access record that was saved by `millis`. Each is on two homes, so
   /// any two have them all (R20).
   public boolean knowsAccessAsOf(long millis) {
@@ -305,11 +317,12 @@ public final class Upstreams {
         downloads.lacksRoom()
             || downloads.hasBulkSource()
             || upstreams.stream().anyMatch(Upstream::mayBeLoading);
-    if (isSlow && wasSlow && now - toldNeedMillis >= ASK_AGAIN_MILLIS) {
-      Need need = listener.needHere();
-      if (need != Need.NONE) {
+    // While it has no room here, the homes would only keep it in memory in vain.
+    if (isSlow && wasSlow && !downloads.lacksRoom() && now - toldNeedMillis >= ASK_AGAIN_MILLIS) {
+      Demand demand = listener.demandHere();
+      if (demand.need() != Need.NONE) {
         toldNeedMillis = now;
-        upstreams.forEach(upstream -> upstream.tellNeed(need));
+        upstreams.forEach(upstream -> upstream.tellNeed(demand));
       }
     }
     wasSlow = isSlow;

@@ -316,7 +316,8 @@ public final class LoadedStory {
   }
 
   private void noteActivity() {
-    residency.noteProgress(replica.saved().steps() + replica.arrivingBytes());
+    residency.noteProgress(
+        replica.saved().steps() + replica.arrivingBytes() + replica.unsavedBytes());
   }
 
   private Object origin() {

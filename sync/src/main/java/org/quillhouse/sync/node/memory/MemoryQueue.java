@@ -2,10 +2,8 @@ package org.quillhouse.sync.node.memory;
 
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
-import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -13,58 +11,50 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.quillhouse.sync.Clock;
-import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.memory.Evictions.Claimant;
+import org.quillhouse.sync.node.memory.Place.Priority;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapReservation;
 import org.quillhouse.sync.protocol.Need;
 
-/// The stories that wait for room in the `HeapBudget`, to be read from disk or downloaded.
-///
-/// A story goes ahead of any with a lower [Need], and evicts those.
-///
-/// Among equals, rank decides. A story is of use only once several nodes have it in memory. If each
-/// let in whatever came first, all could be full of stories that wait for the others. So all nodes
-/// rank stories alike, and the first in rank evicts idle stories of later rank. The ranks are drawn
-/// anew twice a minute, so each story has its turn. Clocks that disagree cost only time.
+/// The stories that wait for room in the [HeapBudget], to be read from disk or downloaded. Memory
+/// is shared by turns: the stories are let in by their [Place]s, and [Evictions] makes room for the
+/// first. What that frees is set aside for it. For the node's thread.
 public final class MemoryQueue {
-  private static final long TURN_MILLIS = 30_000;
-
-  /// A story evicts one of lower need that has been quiet for this long, if no other will do.
-  private static final int SHORT_QUIET_MILLIS = 1_000;
-
   /// What waits for memory.
   ///
   /// @param isWanted false once the wait is to end without a call of `go`
+  /// @param onKeptOut runs at each tick, from when the story has been needed for a second
   public record Entry(
       String story,
+      boolean isHome,
       HeapReservation reservation,
       BooleanSupplier isWanted,
-      Supplier<Need> need,
+      Supplier<Demand> demand,
+      Runnable onKeptOut,
       Runnable go) {}
 
-  /// A story that is in memory, and may have to make room.
-  public interface Resident {
-    String id();
-
-    boolean isBig();
-
-    /// Who is waiting for the story, here or on a node that follows this one.
-    Need need();
-
-    /// Leaves memory to make room, unless it has loaded, saved or downloaded lately.
-    void dropIfQuietFor(int quietMillis);
-  }
-
-  private record Place(Entry entry, Need need, long rank) {}
+  private record Waiting(Entry entry, Claimant claimant) {}
 
   private final Clock clock;
-  private final Collection<? extends Resident> loaded;
+  private final HeapBudget budget;
+  private final HeavyWriters heavyWriters;
+  private final Map<String, ? extends Resident> loaded;
+  private final StoryWaits waits;
   private final List<Entry> entries = new ArrayList<>();
   private final Map<String, Long> tooLarge = new TreeMap<>();
 
   /// @param loaded a view of the stories in memory
-  public MemoryQueue(Clock clock, Collection<? extends Resident> loaded) {
+  public MemoryQueue(
+      Clock clock,
+      HeapBudget budget,
+      HeavyWriters heavyWriters,
+      Map<String, ? extends Resident> loaded) {
     this.clock = clock;
+    this.budget = budget;
+    this.heavyWriters = heavyWriters;
     this.loaded = loaded;
+    waits = new StoryWaits(clock);
   }
 
   /// Runs the entry's `go` once its reservation has what it was denied.
@@ -86,71 +76,116 @@ public final class MemoryQueue {
     return Collections.unmodifiableMap(tooLarge);
   }
 
+  /// The other stories that have lately been needed for over a second, and had no room.
+  public List<String> keptOutLately() {
+    return waits.keptOutLately();
+  }
+
+  /// What to tell the other homes of a story that is in memory, needed, and held up.
+  public Demand demandOfHeldUp(String story, Need need) {
+    Demand demand = Demand.of(need);
+    return Priority.of(story, need).isNeeded()
+        ? new Demand(need, waits.note(story, demand))
+        : demand;
+  }
+
   public void tick() {
+    waits.endThose(this::beginsItsTurn);
+    budget.setAside(0);
     if (entries.isEmpty()) {
       return;
     }
-    long turn = clock.epochMillis() / TURN_MILLIS;
-    List<Place> due =
+    List<Waiting> queue =
         entries.stream()
-            .map(it -> new Place(it, it.need().get(), rank(it.story(), turn)))
-            .sorted(comparing(Place::need).reversed().thenComparingLong(Place::rank))
+            .map(it -> new Waiting(it, claimantOf(it)))
+            .sorted(comparing(it -> it.claimant().place(), Place.ORDER))
             .toList();
     entries.clear();
-    boolean mayPush = true;
-    Need unmet = Need.NONE;
-    for (Place place : due) {
-      Entry entry = place.entry();
+    var evictions = new Evictions(loaded.values(), waits, heavyWriters, clock.epochMillis());
+    boolean isFirst = true;
+    for (Waiting waiting : queue) {
+      Entry entry = waiting.entry();
+      Claimant claimant = waiting.claimant();
       if (!entry.isWanted().getAsBoolean()) {
         continue;
       }
-      // One that can never fit must neither evict others nor keep them waiting.
-      if (entry.reservation().heapNeeded().isPresent()
-          || (unmet.isAbove(place.need()) && entry.reservation().wasDeniedAsBig())) {
-        entries.add(entry);
-      } else if (entry.reservation().tryAgain() || (mayPush && pushIn(place, turn))) {
+      if (entry.reservation().heapNeeded().isPresent()) {
+        // One that can never fit must neither evict others nor keep them waiting.
+        keepOut(waiting);
+      } else if (entry.reservation().tryAgain() || (isFirst && evictions.makeRoomFor(claimant))) {
         tooLarge.remove(entry.story());
+        noteIfOverdue(claimant);
         entry.go().run();
       } else {
-        mayPush = false;
-        unmet = unmet.max(place.need());
-        entries.add(entry);
+        if (isFirst && claimant.place().priority() != Priority.WATCHED) {
+          entry.reservation().setAsideWhatWasDenied();
+        }
+        isFirst = false;
+        noteIfOverdue(claimant);
+        keepOut(waiting);
       }
     }
   }
 
-  private boolean pushIn(Place place, long turn) {
-    Map<Need, List<Resident>> byNeed =
-        loaded.stream()
-            .filter(story -> story.isBig() && !story.id().equals(place.entry().story()))
-            .sorted(comparingLong((Resident story) -> rank(story.id(), turn)).reversed())
-            .collect(groupingBy(Resident::need));
-    for (Need need : Need.values()) {
-      List<Resident> lesser = byNeed.getOrDefault(need, List.of());
-      if (place.need().isAbove(need)
-          && (evictFor(place, lesser, Residency.QUIET_MILLIS)
-              || evictFor(place, lesser, SHORT_QUIET_MILLIS))) {
-        return true;
-      }
+  /// Stories grow after they are let in. Those that are only watched then give the room back, or
+  /// pastes would be refused for as long as they stayed open.
+  public void evictWatchedWhileExhausted() {
+    if (!budget.isExhausted()) {
+      return;
     }
-    List<Resident> later =
-        byNeed.getOrDefault(place.need(), List.of()).stream()
-            .filter(story -> rank(story.id(), turn) > place.rank())
+    List<? extends Resident> watched =
+        loaded.values().stream()
+            .filter(it ->
+                it.loaded().residency().isQuietFor(Residency.QUIET_MILLIS)
+                    && it.demand().need() == Need.NONE)
+            .sorted(comparingLong(it -> -it.loaded().reservation().heldBytes()))
             .toList();
-    return evictFor(place, later, Residency.QUIET_MILLIS);
-  }
-
-  private static boolean evictFor(Place place, List<Resident> stories, int quietMillis) {
-    for (Resident story : stories) {
-      story.dropIfQuietFor(quietMillis);
-      if (place.entry().reservation().tryAgain()) {
-        return true;
-      }
+    long excessBytes = budget.excessBytes();
+    for (int i = 0; i < watched.size() && excessBytes > 0; i++) {
+      excessBytes -= watched.get(i).loaded().reservation().heldBytes();
+      watched.get(i).leave();
     }
-    return false;
   }
 
-  private static long rank(String story, long turn) {
-    return Shards.hash(turn + " " + story);
+  private void keepOut(Waiting waiting) {
+    entries.add(waiting.entry());
+    if (waiting.claimant().isOverdue()) {
+      waiting.entry().onKeptOut().run();
+    }
+  }
+
+  private void noteIfOverdue(Claimant claimant) {
+    if (claimant.isOverdue()) {
+      waits.onKeptOut(claimant.story());
+    }
+  }
+
+  private Claimant claimantOf(Entry entry) {
+    Demand demand = entry.demand().get();
+    long now = clock.epochMillis();
+    long since =
+        Priority.of(entry.story(), demand.need()).isNeeded()
+            ? waits.note(entry.story(), demand)
+            : now;
+    // A guest's copy must not hold up the homes' stories while it waits for another copy's turn.
+    long placedAt = entry.isHome() ? since : since + Residency.TURN_MILLIS;
+    return new Claimant(
+        entry.story(),
+        entry.reservation(),
+        entry.isHome(),
+        Place.of(entry.story(), demand.need(), placedAt, now),
+        now - since);
+  }
+
+  private boolean beginsItsTurn(String story) {
+    Resident resident = loaded.get(story);
+    if (resident == null
+        || resident.loaded().residency().isLeaving()
+        || resident.isHeldUp()
+        || resident.demand().isHeldUp()) {
+      return false;
+    }
+    resident.loaded().residency().beginTurn();
+    return true;
   }
 }

@@ -12,6 +12,9 @@ public final class Residency {
   /// A read waits for 2.5 s, and its caller is told to try again a second later.
   private static final int RETRY_MILLIS = 8_000;
 
+  /// How long a story that has begun to serve is safe from the stories that wait for its room.
+  static final int TURN_MILLIS = 3_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Clock clock;
@@ -22,10 +25,13 @@ public final class Residency {
   private long retryAwaitedUntilMillis = Long.MIN_VALUE;
   private long activeAtMillis;
   private long activeAtProgress = -1;
+  private long turnEndsAtMillis;
+  private boolean isLeaving;
 
   Residency(Clock clock, Runnable onUse) {
     this.clock = clock;
     this.onUse = onUse;
+    turnEndsAtMillis = clock.nowMillis() + TURN_MILLIS;
   }
 
   /// Somebody has a use for the story, so it must follow its homes.
@@ -75,10 +81,37 @@ public final class Residency {
     return clock.nowMillis() < retryAwaitedUntilMillis;
   }
 
-  /// Another story wants this one's room. Says whether this one has been quiet for long enough.
-  public boolean askToMakeRoom(int quietMillis) {
+  /// Another story wants this one's room.
+  public void askToMakeRoom() {
     roomWantedUntilMillis = clock.nowMillis() + QUIET_MILLIS;
-    return clock.nowMillis() - activeAtMillis > quietMillis;
+  }
+
+  /// Whether it has not loaded, taken, saved or downloaded anything for this long.
+  public boolean isQuietFor(int millis) {
+    return clock.nowMillis() - activeAtMillis > millis;
+  }
+
+  public boolean isTurnOver() {
+    return clock.nowMillis() >= turnEndsAtMillis;
+  }
+
+  /// The story has been given the room for a download, which is like being loaded.
+  public void onRoomGranted() {
+    activeAtMillis = clock.nowMillis();
+    beginTurn();
+  }
+
+  void beginTurn() {
+    turnEndsAtMillis = clock.nowMillis() + TURN_MILLIS;
+  }
+
+  /// From now on the story takes no new users, and only waits for its disk.
+  public void beginLeaving() {
+    isLeaving = true;
+  }
+
+  public boolean isLeaving() {
+    return isLeaving;
   }
 
   /// @param progress any number that changes as the story loads, saves or downloads

@@ -1,6 +1,7 @@
 package org.quillhouse.sync.node.memory;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,7 +16,8 @@ import org.quillhouse.sync.quota.Quota;
 /// What is left is what the node really has left, so stories that a user opens through other nodes
 /// count against them too, although this node is not told whose they are. A story's size is known
 /// only once it has loaded, and may grow. So sizes are taken anew each second, and a user who then
-/// has far too much loses subscriptions.
+/// has far too much loses subscriptions. A user's largest story never counts against them, since
+/// everybody may work in one, and it takes its turns in the [MemoryQueue].
 public final class StoryMemoryQuota {
   /// A user with less than this part of the whole is not the one who has filled it.
   private static final int MODEST_PART = 16;
@@ -39,7 +41,7 @@ public final class StoryMemoryQuota {
     Holding holding = byUser.getOrDefault(user, Map.of()).get(subscription.storyId());
     if (holding == null) {
       long bytes = bytesOfStory.applyAsLong(subscription.storyId());
-      if (!isModest(user) && !quota.hasRoom(user, bytes)) {
+      if (!quota.hasRoom(user, bytes) && !isModest(user)) {
         return false;
       }
       holding = new Holding();
@@ -74,13 +76,14 @@ public final class StoryMemoryQuota {
     holdings.forEach((story, holding) -> resize(user, holding, bytesOfStory.applyAsLong(story)));
     long allowed = Math.max(2 * (quota.capacity() - quota.used()), modestBytes());
     // Each byte given up also frees one, which raises the allowance by two: hence the 3.
-    long over = (quota.heldBy(user) - allowed) / 3;
-    if (over <= 0) {
+    if (quota.heldBy(user) <= allowed) {
       return List.of();
     }
+    Holding largest = largestOf(user);
+    long over = (quota.heldBy(user) - largest.bytes - allowed) / 3;
     var excess = new ArrayList<StorySubscription>();
     for (Holding latest : List.copyOf(holdings.values()).reversed()) {
-      if (over > 0) {
+      if (over > 0 && latest != largest) {
         over -= latest.bytes;
         excess.addAll(latest.subscriptions);
       }
@@ -89,7 +92,13 @@ public final class StoryMemoryQuota {
   }
 
   private boolean isModest(String user) {
-    return quota.heldBy(user) < modestBytes();
+    return quota.heldBy(user) - largestOf(user).bytes < modestBytes();
+  }
+
+  private Holding largestOf(String user) {
+    return byUser.getOrDefault(user, Map.of()).values().stream()
+        .max(Comparator.comparingLong(it -> it.bytes))
+        .orElseGet(Holding::new);
   }
 
   private long modestBytes() {

@@ -38,6 +38,15 @@ public final class StoryNeeds {
     }
   }
 
+  public boolean remembers(String story) {
+    return savedSteps.containsKey(story);
+  }
+
+  /// The story may have changed without this node's loading it.
+  public void forget(String story) {
+    savedSteps.remove(story);
+  }
+
   /// Whether a laptop that has this many steps of the story may lack some.
   public boolean mayLack(String story, long steps) {
     return steps < savedSteps.getOrDefault(story, Long.MAX_VALUE);

@@ -33,7 +33,10 @@ public final class HeapBudget {
   private final long heapBytes;
   private final Quota buffers;
   private final HistoryReaders readers = new HistoryReaders(this);
+  private long mostTextBytes;
   private long storiesBytes;
+  private long bigStoriesBytes;
+  private long setAsideBytes;
   private long lentBytes;
   private long everLentBytes;
   private long transitBytes;
@@ -42,6 +45,7 @@ public final class HeapBudget {
 
   public HeapBudget(long heapBytes) {
     this.heapBytes = heapBytes;
+    this.mostTextBytes = heapBytes / 16;
     this.buffers = new Quota(heapBytes / 16 * 5, this::buffersUnavailableBytes);
   }
 
@@ -118,8 +122,13 @@ public final class HeapBudget {
   }
 
   /// The longest text, in UTF-8, that can be copied and worked on beside the largest story.
-  public long mostTextBytes() {
-    return heapBytes / 16;
+  public synchronized long mostTextBytes() {
+    return mostTextBytes;
+  }
+
+  /// Takes no text that a node with a heap of only this size could not serve.
+  public synchronized void limitTextsAsFor(long smallerHeapBytes) {
+    mostTextBytes = Math.min(heapBytes, smallerHeapBytes) / 16;
   }
 
   /// How large the stories that slow readers keep alive may be together.
@@ -148,8 +157,8 @@ public final class HeapBudget {
   }
 
   /// Whether big stories that have grown since they were let in must make room for ordinary ones.
-  public boolean isCrowded() {
-    return storiesBytes() > heapBytes / 16 * 7;
+  public synchronized boolean isCrowded() {
+    return storiesBytes > heapBytes / 16 * 7 && bigStoriesBytes > bigShareBytes();
   }
 
   /// How much one user may have written of the big stories before being paused for others' sake: as
@@ -159,7 +168,18 @@ public final class HeapBudget {
   }
 
   public boolean isExhausted() {
-    return storiesBytes() > heapBytes / 2;
+    return excessBytes() > 0;
+  }
+
+  /// By how much the stories have outgrown their share.
+  public long excessBytes() {
+    return storiesBytes() - heapBytes / 2;
+  }
+
+  /// Keeps so much from other stories, for the one that is first in line. Otherwise those that left
+  /// for its sake would come straight back.
+  public synchronized void setAside(long bytes) {
+    setAsideBytes = bytes;
   }
 
   /// Whether even typing must wait. Only many keys in many stories get here from `isExhausted`.
@@ -170,7 +190,7 @@ public final class HeapBudget {
   /// The most that a story with this much unsaved can be given. Only half of what unsaved edits
   /// count for is theirs now. The rest is room for saving them, which frees the first half.
   long mostBytesFor(long unsavedBytes) {
-    return Math.min(heapBytes / 8 * 3 + unsavedBytes, heapBytes / 4 * 3 + unsavedBytes / 2);
+    return Math.min(bigShareBytes() + unsavedBytes, heapBytes / 4 * 3 + unsavedBytes / 2);
   }
 
   /// Whether a story of this size is well within [#mostBytesFor], so that it loads after a crash.
@@ -181,13 +201,40 @@ public final class HeapBudget {
   /// Changes what one story takes, if there is room.
   synchronized boolean tryResize(long fromBytes, long toBytes) {
     long more = toBytes - fromBytes;
+    long bigBytes = bigStoriesBytes + bigPartOf(toBytes) - bigPartOf(fromBytes);
+    // A big story that waits takes the place of other big ones, once those fill their share.
+    long keptBytes =
+        setAsideBytes <= SMALL_BYTES
+            ? setAsideBytes
+            : Math.clamp(bigShareBytes() - bigBytes, 0, setAsideBytes);
     boolean fits =
-        toBytes <= SMALL_BYTES
-            ? storiesBytes + more <= heapBytes / 2
-            : storiesBytes + more <= heapBytes / 8 * 3;
-    fits &= fitsTotal(more, toBytes) || !isMuchLent();
-    storiesBytes += fits ? more : 0;
+        storiesBytes + more + keptBytes <= heapBytes / 2
+            && (toBytes <= SMALL_BYTES || bigBytes + bigPartOf(setAsideBytes) <= bigShareBytes())
+            && (fitsTotal(more, toBytes) || !isMuchLent());
+    if (fits) {
+      resize(fromBytes, toBytes);
+    }
     return fits;
+  }
+
+  /// How much other stories must give up before this one may grow so. At least 1, since it may also
+  /// be waiting for loans.
+  synchronized long lackingBytes(long fromBytes, long toBytes) {
+    long othersBytes = storiesBytes - fromBytes;
+    long lacking =
+        toBytes > bigShareBytes()
+            ? othersBytes - heapBytes / 8
+            : Math.max(othersBytes + toBytes - heapBytes / 2, bigExcessBytes(fromBytes, toBytes));
+    return Math.max(1, lacking);
+  }
+
+  /// Whether the story needs room that small stories take, and not only that of other big ones.
+  synchronized boolean gainsFromSmallStories(long fromBytes, long toBytes) {
+    long smallBytes = storiesBytes - bigStoriesBytes - (fromBytes - bigPartOf(fromBytes));
+    return toBytes > bigShareBytes()
+        ? smallBytes > heapBytes / 8
+        : storiesBytes - fromBytes + toBytes - Math.max(0, bigExcessBytes(fromBytes, toBytes))
+            > heapBytes / 2;
   }
 
   /// The same beyond the big stories' share, if the others have made what room they can. Otherwise
@@ -197,16 +244,19 @@ public final class HeapBudget {
   synchronized boolean tryResizeAlone(long fromBytes, long toBytes, long unsavedBytes) {
     long more = toBytes - fromBytes;
     boolean fits =
-        storiesBytes - fromBytes <= heapBytes / 8
+        storiesBytes - fromBytes + setAsideBytes <= heapBytes / 8
             && toBytes <= mostBytesFor(unsavedBytes)
             && leavesAQuarter(more - unsavedBytes / 2)
             && (fitsTotal(more - unsavedBytes / 2, toBytes) || !isMuchLent());
-    storiesBytes += fits ? more : 0;
+    if (fits) {
+      resize(fromBytes, toBytes);
+    }
     return fits;
   }
 
   synchronized void resize(long fromBytes, long toBytes) {
     storiesBytes += toBytes - fromBytes;
+    bigStoriesBytes += bigPartOf(toBytes) - bigPartOf(fromBytes);
   }
 
   /// For memory that is in use already.
@@ -218,6 +268,20 @@ public final class HeapBudget {
   /// A heap that would load a story of this size, with some room for it to grow.
   static long heapBytesFor(long bytes, long unsavedBytes) {
     return Math.max(3 * (bytes - unsavedBytes), (bytes - unsavedBytes / 2) / 2 * 3);
+  }
+
+  private long bigShareBytes() {
+    return heapBytes / 8 * 3;
+  }
+
+  private long bigExcessBytes(long fromBytes, long toBytes) {
+    return toBytes <= SMALL_BYTES
+        ? 0
+        : bigStoriesBytes - bigPartOf(fromBytes) + toBytes - bigShareBytes();
+  }
+
+  private static long bigPartOf(long storyBytes) {
+    return storyBytes > SMALL_BYTES ? storyBytes : 0;
   }
 
   private long totalBytes() {

@@ -30,6 +30,11 @@ public final class HeapReservation {
     return usedBytes;
   }
 
+  /// What the budget counts for the story, which includes what it has been promised.
+  public long heldBytes() {
+    return heldBytes;
+  }
+
   public boolean isBig() {
     return heldBytes > HeapBudget.SMALL_BYTES;
   }
@@ -95,18 +100,34 @@ public final class HeapReservation {
   }
 
   /// A read from disk has stopped after this part of the story's bytes. The rest is taken to be
-  /// alike.
+  /// alike. That guess alone never makes it a story that is too large.
   public void extrapolate(double partRead) {
+    boolean isTooLarge = heapNeeded().isPresent();
     deniedBytes = (long) (deniedBytes / partRead);
-    unsavedBytes = (long) (unsavedBytes / partRead);
+    if (isTooLarge) {
+      unsavedBytes = (long) (unsavedBytes / partRead);
+    } else {
+      deniedBytes = Math.min(deniedBytes, heapBudget.mostBytesFor(unsavedBytes));
+    }
   }
 
   public HistoryReaders readers() {
     return heapBudget.readers();
   }
 
-  public boolean wasDeniedAsBig() {
-    return deniedBytes > HeapBudget.SMALL_BYTES;
+  /// How much other stories must give up for what was last denied.
+  public long lackingBytes() {
+    return heapBudget.lackingBytes(heldBytes, deniedBytes);
+  }
+
+  /// Whether any of that can come from small stories.
+  public boolean gainsFromSmallStories() {
+    return heapBudget.gainsFromSmallStories(heldBytes, deniedBytes);
+  }
+
+  /// See [HeapBudget#setAside].
+  public void setAsideWhatWasDenied() {
+    heapBudget.setAside(deniedBytes);
   }
 
   /// Asks again for what was last denied, and says whether nothing is lacking now.
@@ -126,7 +147,7 @@ public final class HeapReservation {
   }
 
   /// How far the last abandoned read had got.
-  int entriesRead() {
+  public int entriesRead() {
     return entriesRead;
   }
 

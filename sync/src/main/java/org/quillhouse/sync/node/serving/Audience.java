@@ -14,6 +14,7 @@ import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.Meters;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.env.SharedReplies;
+import org.quillhouse.sync.node.memory.Demand;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.pacing.AudienceCensus;
 import org.quillhouse.sync.node.pacing.CrowdNodes;
@@ -117,13 +118,18 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     return false;
   }
 
-  /// The greatest need that another node has told this one of.
-  public Need needOfNodes() {
-    return nodes.stream().map(NodeSubscriber::need).reduce(Need.NONE, Need::max);
+  /// What the other nodes have told this one of their needs.
+  public Demand demandOfNodes() {
+    return nodes.stream().map(NodeSubscriber::demand).reduce(Demand.NONE, Demand::and);
   }
 
   public boolean hasNeedyLaptop() {
-    return laptops.stream().anyMatch(laptop -> laptop.need() == Need.LAPTOP);
+    return laptops.stream().anyMatch(laptop -> laptop.demand().need() == Need.LAPTOP);
+  }
+
+  /// Tells the laptops whose edits wait that the story is waiting for memory.
+  public void tellKeptOut() {
+    List.copyOf(laptops).forEach(Subscriber::onKeptOut);
   }
 
   public boolean hasCensus() {

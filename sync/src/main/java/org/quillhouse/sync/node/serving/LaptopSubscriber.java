@@ -10,6 +10,7 @@ import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.LostList;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.memory.Demand;
 import org.quillhouse.sync.node.memory.StoryNeeds;
 import org.quillhouse.sync.node.memory.StorySubscription;
 import org.quillhouse.sync.node.pacing.OfferQueue;
@@ -36,6 +37,8 @@ import org.quillhouse.text.history.Version;
 /// and all that it costs is charged to its user (R17). [Standbys] serves one that is a watch.
 public final class LaptopSubscriber extends Subscriber implements LaptopSender, StorySubscription {
   public static final String LIST_IS_OWED = "the story's access list has yet to come back";
+  private static final String WAITS_FOR_MEMORY =
+      "the desk is short of memory, and this story is waiting for its turn";
 
   /// A download goes on only while there is this much room, which leaves some for live edits.
   private static final int DOWNLOAD_ROOM_BYTES = 8 << 20;
@@ -182,8 +185,16 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   }
 
   @Override
-  Need need() {
-    return needs.isNeedy(this) ? Need.LAPTOP : Need.NONE;
+  Demand demand() {
+    return needs.isNeedy(this) ? Demand.of(Need.LAPTOP) : Demand.NONE;
+  }
+
+  /// The offers that wait are kept, so the first that is saved need not have come again.
+  @Override
+  void tellKeptOut() {
+    if (hasOffered && role == Role.READER && isWaitingForStory()) {
+      super.refuse(true, WAITS_FOR_MEMORY);
+    }
   }
 
   @Override

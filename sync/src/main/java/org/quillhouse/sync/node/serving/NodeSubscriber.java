@@ -10,12 +10,12 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.memory.Demand;
 import org.quillhouse.sync.node.replica.CatchUp;
 import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.saving.NodeSender;
 import org.quillhouse.sync.protocol.DatedReplica;
-import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.ReplicationReply;
 import org.quillhouse.sync.protocol.ReplicationRequest;
@@ -58,7 +58,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
 
   private @Nullable Shard shard;
   private @Nullable DatedReplica toldDated;
-  private Need toldNeed = Need.NONE;
+  private Demand toldDemand = Demand.NONE;
   private long neededUntilMillis = Long.MIN_VALUE;
   private boolean urgent;
   private long probe;
@@ -118,8 +118,13 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   }
 
   @Override
-  Need need() {
-    return clock.nowMillis() < neededUntilMillis ? toldNeed : Need.NONE;
+  Demand demand() {
+    return clock.nowMillis() < neededUntilMillis ? toldDemand : Demand.NONE;
+  }
+
+  @Override
+  void tellKeptOut() {
+    send(new Reply.Elsewhere(id()));
   }
 
   @Override
@@ -186,7 +191,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   @Override
   public void onRequest(Request.OnSubscription request, int bytes) {
     if (request instanceof ReplicationRequest.Needed told) {
-      toldNeed = told.need();
+      toldDemand = new Demand(told.need(), told.sinceEpochMillis());
       neededUntilMillis = clock.nowMillis() + NEED_MILLIS;
     } else {
       super.onRequest(request, bytes);

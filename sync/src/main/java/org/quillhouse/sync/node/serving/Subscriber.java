@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.env.SubscriptionTable;
+import org.quillhouse.sync.node.memory.Demand;
 import org.quillhouse.sync.node.pacing.DelayWindow;
 import org.quillhouse.sync.node.pacing.FanOut;
 import org.quillhouse.sync.node.pacing.OfferQueue;
 import org.quillhouse.sync.node.replica.CatchUp;
 import org.quillhouse.sync.node.replica.ReceiptIssuer;
-import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
@@ -31,6 +31,7 @@ public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTa
     permits LaptopSubscriber, NodeSubscriber {
 
   private static final int RETRY_MILLIS = 20;
+  private static final int KEPT_OUT_MILLIS = 1_000;
 
   /// A subscription only moves on, and may close in any state.
   ///
@@ -69,8 +70,14 @@ public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTa
   /// Brings stories into memory.
   public interface Stories {
     /// Hands over the story once it is in memory, unless it is no longer wanted by then.
+    ///
+    /// @param onKeptOut runs often while the story waits long for memory
     void serve(
-        String id, BooleanSupplier isWanted, Supplier<Need> need, Consumer<ServedStory> user);
+        String id,
+        BooleanSupplier isWanted,
+        Supplier<Demand> demand,
+        Runnable onKeptOut,
+        Consumer<ServedStory> user);
   }
 
   private final int id;
@@ -89,6 +96,7 @@ public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTa
   private @Nullable DelayWindow window;
   private boolean retrying;
   private long loadingSinceMillis;
+  private long toldKeptOutAtMillis = Long.MIN_VALUE / 2;
 
   Subscriber(Request.Open open, Caller session, Stories stories, NodeContext context) {
     this.id = open.subscriptionId();
@@ -101,7 +109,10 @@ public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTa
   }
 
   /// Who is waiting for the story at the other end.
-  abstract Need need();
+  abstract Demand demand();
+
+  /// Tells the other end that its story is waiting for memory.
+  abstract void tellKeptOut();
 
   /// Joins the story, and moves on from [State#LOADING].
   abstract void onLoaded(ServedStory story);
@@ -150,7 +161,16 @@ public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTa
   public void load() {
     become(State.LOADING);
     loadingSinceMillis = context.clock().nowMillis();
-    stories.serve(storyId, this::isOpen, this::need, this::attach);
+    stories.serve(storyId, this::isOpen, this::demand, this::onKeptOut, this::attach);
+  }
+
+  /// The story is waiting for memory, here or on a home that it cannot do without.
+  void onKeptOut() {
+    long now = context.clock().nowMillis();
+    if (isOpen() && now - toldKeptOutAtMillis >= KEPT_OUT_MILLIS) {
+      toldKeptOutAtMillis = now;
+      tellKeptOut();
+    }
   }
 
   public void onRequest(Request.OnSubscription request, int bytes) {
