@@ -13,7 +13,7 @@ public final class Residency {
   private static final int RETRY_MILLIS = 8_000;
 
   /// How long a story that has begun to serve is safe from the stories that wait for its room.
-  static final int TURN_MILLIS = 3_000;
+  static final int TURN_MILLIS = 2_000;
 
   private static final long NEVER = Long.MAX_VALUE;
 
