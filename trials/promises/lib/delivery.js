@@ -124,7 +124,7 @@ function deliveryRounds(desk) {
 
   async function setUrl(...push) {
     let result;
-    await within(60_000, async () => (result = await command(['customer', 'set', living.entry.name, '--dir', cluster.dir, ...push])).status === 0, 500);
+    await within(60_000, async () => (result = await command(['customer', 'set', living.entry.name, '--dir', cluster.dir, ...(push.length > 0 ? push : ['--drop', 'push'])])).status === 0, 500);
     fact('N96', `customer set ${push.join(' ')}`, result.status === 0 || result.stderr, true);
   }
 

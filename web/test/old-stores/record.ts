@@ -171,7 +171,7 @@ async function restoreAndRun(): Promise<void> {
   try {
     await restored.ready();
     const eve = new Api(restored.command("token", "--user", "eve", "--role", "editor"));
-    await eve.text("stories/inquiry/text");
+    await eve.text("stories/verdict/text");
     await eve.feed();
   } finally {
     await stop("SIGTERM");

@@ -14,7 +14,10 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "revoke", description = "Voids all of a user's tokens, and ends their connections.")
+@Command(
+    name = "revoke",
+    description =
+        "Voids all of a user's tokens, and ends their connections and a customer's pushes.")
 final class RevokeCommand implements Runnable {
   @Spec CommandSpec spec;
 
@@ -32,6 +35,9 @@ final class RevokeCommand implements Runnable {
     Outcome outcome = revoke(dir.folder());
     doubtIfUnknown(dir.folder());
     System.out.println("Tokens issued to " + user + " up to " + outcome.revokedAt() + " are void.");
+    if (outcome.endsPushes()) {
+      System.out.println("Its pushes have ended. `customer set` resumes them where they ended.");
+    }
     if (!outcome.unconfirmed().isEmpty()) {
       System.out.println(
           "Will hear of it when they are back: " + String.join(", ", outcome.unconfirmed()));

@@ -14,6 +14,7 @@ import org.quillhouse.node.membership.Membership;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.PeerNetwork;
+import org.quillhouse.node.orders.KeyOrders;
 import org.quillhouse.node.token.TokenUse;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.UserAction;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /// may call it.
 public final class KeyWatch implements Feature {
   /// Gives the [Report].
-  public static final String PATH = "/api/cluster/keys";
+  public static final String PATH = KeyOrders.PATH;
 
   private static final Logger LOG = LoggerFactory.getLogger(KeyWatch.class);
   private static final Duration PERIOD = Duration.ofMillis(500);
@@ -35,7 +36,7 @@ public final class KeyWatch implements Feature {
   private static final Duration SOCKETS_AGE = Duration.ofSeconds(5);
 
   /// @param keys the ids of those that it accepts, oldest first
-  /// @param isApplied whether its sockets, its links and its ZooKeeper all go by these
+  /// @param isApplied whether its file, its sockets, its links and its ZooKeeper all go by these
   /// @param trouble why it cannot use its file, or nothing
   public record Report(
       List<String> keys,
@@ -113,8 +114,10 @@ public final class KeyWatch implements Feature {
     return new Report(
         applied.ids(),
         applied.signing().id(),
-        areLinksApplied && membership.followsRing(),
-        trouble,
+        areLinksApplied && membership.followsRing() && !secret.hasDroppedKeysInFile(),
+        trouble.isEmpty() && secret.hasDroppedKeysInFile()
+            ? "its file still has dropped keys"
+            : trouble,
         use.recent(applied, clock.instant()));
   }
 

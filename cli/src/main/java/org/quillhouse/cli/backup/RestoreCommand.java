@@ -195,9 +195,8 @@ public final class RestoreCommand implements Runnable {
       }
       var orders = new HashMap<>(archivings.orders());
       orders.putAll(purges);
-      if (keepsCustomersTokens) {
-        orders.putAll(Revocations.among(found.orders()));
-      }
+      // A revoked customer's pushes stay ended, whether or not any token is kept.
+      orders.putAll(Revocations.among(found.orders()));
       orders.putAll(wire.orders());
       found.moment().ifPresent(it -> orders.putAll(WireLoss.backedUpAt(it.began())));
       if (earlier.lacksFolder()) {

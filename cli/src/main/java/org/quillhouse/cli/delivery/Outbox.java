@@ -29,6 +29,10 @@ final class Outbox {
 
   private static final int REFUSALS_BEFORE_GIVING_WAY = 3;
 
+  /// A correction says that earlier words were wrong, which later words may not say. So it gives
+  /// way to those only once it has been singled out for this long, and never to passing trouble.
+  static final long CORRECTION_PATIENCE_MILLIS = 30_000;
+
   /// @param givesWay whether it has been refused so often that a later revision is to replace it
   /// @param listedMillis when the feed last gave a revision of its item
   record Attempt(Push push, boolean givesWay, long listedMillis) {}
@@ -51,6 +55,8 @@ final class Outbox {
     int refusals;
     int timeouts;
     long takenAtLastFailure;
+    long takenAtFirstRefusal;
+    long firstRefusalMillis;
 
     /// Whether its last failure was the customer's as a whole.
     boolean awaitsCustomer;
@@ -61,12 +67,6 @@ final class Outbox {
     Item(long nowMillis) {
       owedSinceMillis = nowMillis;
       dueMillis = nowMillis;
-    }
-
-    /// Words that time out look like a customer that is down, so only a hold passes those.
-    boolean givesWay() {
-      boolean isHeld = revisions.getLast().kind() == SignOffKind.HOLD;
-      return Math.max(refusals, isHeld ? timeouts : 0) >= REFUSALS_BEFORE_GIVING_WAY;
     }
 
     boolean endsWithWords() {
@@ -126,7 +126,8 @@ final class Outbox {
         nextRetryMillis = nowMillis + pauseMillisAfter(item.failures) / 2;
       }
     });
-    return next.map(it -> new Attempt(it.revisions.getFirst(), it.givesWay(), it.listedMillis));
+    return next.map(
+        it -> new Attempt(it.revisions.getFirst(), givesWay(it, nowMillis), it.listedMillis));
   }
 
   void end(Push push, Outcome outcome, long nowMillis) {
@@ -149,7 +150,10 @@ final class Outbox {
       case Outcome.Failed it -> {
         boolean tookOthers = item.failures > 0 && taken > item.takenAtLastFailure;
         item.awaitsCustomer = it.fault() != Outcome.Fault.REFUSED && !tookOthers;
-        item.refusals += item.awaitsCustomer ? 0 : 1;
+        if (!item.awaitsCustomer && item.refusals++ == 0) {
+          item.firstRefusalMillis = nowMillis;
+          item.takenAtFirstRefusal = taken;
+        }
         item.timeouts += it.fault() == Outcome.Fault.TIMED_OUT ? 1 : 0;
         item.takenAtLastFailure = taken;
         long askedMillis = Math.min(it.retryAfterMillis(), LONGEST_RETRY_MILLIS);
@@ -159,6 +163,23 @@ final class Outbox {
         }
       }
     }
+  }
+
+  private boolean givesWay(Item item, long nowMillis) {
+    if (item.revisions.getLast().kind() == SignOffKind.HOLD) {
+      // Words that time out look like a customer that is down, so only a hold passes those.
+      return Math.max(item.refusals, item.timeouts) >= REFUSALS_BEFORE_GIVING_WAY;
+    }
+    return item.refusals >= REFUSALS_BEFORE_GIVING_WAY
+        && (item.revisions.getFirst().kind() != SignOffKind.CORRECTION
+            || (nowMillis - item.firstRefusalMillis >= CORRECTION_PATIENCE_MILLIS
+                && isSingledOut(item)));
+  }
+
+  /// Whether the customer has taken another item meanwhile, or is refusing no other.
+  private boolean isSingledOut(Item item) {
+    return taken > item.takenAtFirstRefusal
+        || byUri.values().stream().noneMatch(it -> it != item && it.failures > 0);
   }
 
   private boolean isDue(Item item, long nowMillis) {

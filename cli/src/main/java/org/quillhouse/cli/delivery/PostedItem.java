@@ -10,8 +10,11 @@ import org.quillhouse.node.signoff.FeedRoutes.Push;
 /// What a deliverer remembers of its own posts of one item. Its permits answer for all other posts,
 /// so one that has forgotten an item begins again with a new `memory`. For any thread.
 final class PostedItem {
-  /// A rival's permit has then run out, and what it had sent has had a moment to arrive.
-  private static final long RIVAL_MILLIS = PushPermit.VALID_MILLIS + 500;
+  /// How long a post that has been sent is given to arrive.
+  static final long TRANSIT_MILLIS = 500;
+
+  /// A rival's permit has then run out, and what it had sent has arrived.
+  private static final long RIVAL_MILLIS = PushPermit.VALID_MILLIS + TRANSIT_MILLIS;
 
   private static final long HOLD_WAIT_MILLIS = 5_000;
 

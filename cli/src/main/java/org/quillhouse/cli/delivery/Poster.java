@@ -89,6 +89,9 @@ final class Poster {
       return outcome;
     } finally {
       renewing.interrupt();
+      if (!lease.isValid()) {
+        new LatePosts(source, webhooks).mend(customer, lease.claim);
+      }
     }
   }
 

@@ -6,25 +6,32 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.net.ProxySelector;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Base64;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import org.apache.hc.client5.http.DnsResolver;
+import org.apache.hc.client5.http.SystemDefaultDnsResolver;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.protocol.HttpClientContext;
 import org.apache.hc.client5.http.utils.DateUtils;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.EndpointDetails;
 import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
 import org.apache.hc.core5.http.io.entity.AbstractHttpEntity;
 import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.delivery.PushPermit;
@@ -46,27 +53,43 @@ final class Webhooks {
 
   private static final long SLOWEST_BYTES_A_MILLI = 32;
 
+  /// A name is looked up only for a new connection, and a customer's old server may go on
+  /// answering.
+  private static final long CONNECTION_LIFE_MILLIS = 10_000;
+
   private final InstantSource clock;
-  private final CloseableHttpClient http =
-      HttpClients.custom()
-          .setConnectionManager(
-              PoolingHttpClientConnectionManagerBuilder.create()
-                  .setMaxConnTotal(Integer.MAX_VALUE)
-                  .setMaxConnPerRoute(Integer.MAX_VALUE)
-                  .setDefaultConnectionConfig(
-                      ConnectionConfig.custom()
-                          .setConnectTimeout(CONNECT_MILLIS_AN_ADDRESS, TimeUnit.MILLISECONDS)
-                          .build())
-                  .build())
-          .setProxySelector(ProxySelector.getDefault())
-          .disableAutomaticRetries()
-          .disableRedirectHandling()
-          .disableCookieManagement()
-          .disableContentCompression()
-          .build();
+  private final AddressOrder addresses;
+  private final CloseableHttpClient http;
 
   Webhooks(InstantSource clock) {
+    this(clock, SystemDefaultDnsResolver.INSTANCE);
+  }
+
+  Webhooks(InstantSource clock, DnsResolver names) {
     this.clock = clock;
+    addresses = new AddressOrder(names);
+    http =
+        HttpClients.custom()
+            .setConnectionManager(
+                PoolingHttpClientConnectionManagerBuilder.create()
+                    .setMaxConnTotal(Integer.MAX_VALUE)
+                    .setMaxConnPerRoute(Integer.MAX_VALUE)
+                    .setDnsResolver(addresses)
+                    .setDefaultConnectionConfig(
+                        ConnectionConfig.custom()
+                            .setConnectTimeout(CONNECT_MILLIS_AN_ADDRESS, TimeUnit.MILLISECONDS)
+                            .setTimeToLive(CONNECTION_LIFE_MILLIS, TimeUnit.MILLISECONDS)
+                            .build())
+                    .build())
+            .setConnectionReuseStrategy((request, answer, context) ->
+                isTaken(answer)
+                    && DefaultConnectionReuseStrategy.INSTANCE.keepAlive(request, answer, context))
+            .setProxySelector(ProxySelector.getDefault())
+            .disableAutomaticRetries()
+            .disableRedirectHandling()
+            .disableCookieManagement()
+            .disableContentCompression()
+            .build();
   }
 
   /// @param isPermitted is asked before each part of the item is sent
@@ -79,32 +102,61 @@ final class Webhooks {
             isPermitted);
     HttpPost request = signed(target, id, item);
     request.setEntity(upload);
-    var answer = new FutureTask<>(() -> http.execute(request, this::outcomeOf));
-    Thread thread = Thread.startVirtualThread(answer);
+    var context = HttpClientContext.create();
+    var verdict = new CompletableFuture<Outcome>();
+    Thread thread = Thread.startVirtualThread(() -> exchange(request, context, verdict));
     try {
-      while (!thread.join(Duration.ofMillis(CHECK_MILLIS))) {
-        if (upload.isWithheld()) {
-          return new Outcome.NotYet(0);
-        } else if (Daemons.nowMillis() > upload.deadlineMillis) {
-          return new Outcome.Failed(Outcome.Fault.UNREACHED, "it did not answer in time", 0);
-        }
+      Outcome outcome = await(verdict, thread, upload);
+      EndpointDetails server = context.getEndpointDetails();
+      if (outcome instanceof Outcome.Failed
+          && server != null
+          && server.getRemoteAddress() instanceof InetSocketAddress it) {
+        addresses.noteFailure(it.getHostString(), it.getAddress());
       }
-      return answer.get();
+      return outcome;
+    } finally {
+      if (thread.isAlive()) {
+        request.cancel();
+        thread.interrupt();
+      }
+    }
+  }
+
+  /// The status line decides. The body is read afterwards, only so that the connection can be kept.
+  private void exchange(
+      HttpPost request, HttpClientContext context, CompletableFuture<Outcome> verdict) {
+    try {
+      http.execute(request, context, answer -> verdict.complete(outcomeOf(answer)));
+    } catch (IOException | RuntimeException e) {
+      verdict.completeExceptionally(e);
+    }
+  }
+
+  private static Outcome await(CompletableFuture<Outcome> verdict, Thread exchange, Upload upload)
+      throws InterruptedException {
+    while (!exchange.join(Duration.ofMillis(CHECK_MILLIS)) && !verdict.isDone()) {
+      if (upload.isWithheld()) {
+        return new Outcome.NotYet(0);
+      } else if (Daemons.nowMillis() > upload.deadlineMillis) {
+        return new Outcome.Failed(Outcome.Fault.UNREACHED, "it did not answer in time", 0);
+      }
+    }
+    try {
+      return verdict.get();
     } catch (ExecutionException e) {
       // A server may hang up on a long body that it will not take.
-      boolean isCutShort = upload.sentBytes > SLICE_BYTES && upload.sentBytes < item.length;
+      boolean isCutShort = upload.sentBytes > SLICE_BYTES && upload.sentBytes < upload.item.length;
       return upload.isWithheld()
           ? new Outcome.NotYet(0)
           : new Outcome.Failed(
               isCutShort ? Outcome.Fault.REFUSED : Outcome.Fault.UNREACHED,
               String.valueOf(e.getCause()),
               0);
-    } finally {
-      if (!answer.isDone()) {
-        request.cancel();
-        thread.interrupt();
-      }
     }
+  }
+
+  private static boolean isTaken(HttpResponse answer) {
+    return answer.getCode() / 100 == 2;
   }
 
   private HttpPost signed(PushPermit.Target target, String id, byte[] item) {
@@ -131,7 +183,7 @@ final class Webhooks {
 
   private Outcome outcomeOf(ClassicHttpResponse answer) {
     int status = answer.getCode();
-    if (status / 100 == 2) {
+    if (isTaken(answer)) {
       return new Outcome.Taken();
     }
     Header retryAfter = answer.getFirstHeader("Retry-After");

@@ -9,12 +9,14 @@ import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.KeyRing;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.orders.KeyOrders;
 import org.quillhouse.sync.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /// Replaces a running cluster's key in three steps. Each waits for all running nodes to have taken
-/// the one before, so at every moment each accepts what any other signs.
+/// the one before, so at every moment each accepts what any other signs. A silent node is bound by
+/// the [KeyOrders].
 @Command(
     name = "keys",
     description = "Replaces the key behind tokens and nodes' proofs, while the cluster runs.")
@@ -41,6 +43,7 @@ public final class KeysCommand {
       requireEverywhere(folder, before, "the key " + before.newest());
     }
     KeyRing ring = change(folder, before, KeyRing::signingWithNewest);
+    tellNodes(folder, ring, /* mustBindAll= */ false);
     System.out.printf(
         "Signing with the key %s.%s%n",
         ring.signing(),
@@ -69,14 +72,23 @@ public final class KeysCommand {
       System.err.println(
           "These were still on an old key, and need a new token: " + NodesKeys.someOf(cutOff));
     }
+    tellNodes(folder, ring, /* mustBindAll= */ true);
     NodesKeys nodes = awaitNodes(folder, ring);
     adviseCopying(folder, nodes, ring);
     if (!nodes.lacking(ring).isEmpty()) {
       throw new SetupException(
-          "those nodes may still take the old keys; run this again once they have the file");
+          "those nodes still have the old keys in their files; run this again once they have this one");
     }
     System.out.printf("No running node takes any key but %s.%n", ring.signing());
     return 0;
+  }
+
+  /// A silent node hears of it before it serves again.
+  private static void tellNodes(ClusterFolder folder, KeyRing ring, boolean mustBindAll) {
+    try (var admin = new AdminClient(folder)) {
+      var order = new KeyOrders.Order(ring.signing().id(), ring.dropped(), mustBindAll);
+      admin.order(KeyOrders.PATH, order, 0, KeyOrders.Outcome.class);
+    }
   }
 
   private static KeyRing change(

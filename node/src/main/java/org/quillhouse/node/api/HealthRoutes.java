@@ -2,6 +2,7 @@ package org.quillhouse.node.api;
 
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.Feature;
@@ -28,6 +29,7 @@ public final class HealthRoutes implements Feature {
   private final Supplier<MembershipStatus> membership;
   private final Supplier<String> storeDamage;
   private final Supplier<List<String>> awaitsConfirm;
+  private final BooleanSupplier lacksKey;
   private final Readiness readiness;
 
   public HealthRoutes(
@@ -38,7 +40,9 @@ public final class HealthRoutes implements Feature {
       Supplier<List<NodeStatus.Bucket>> saveTimes,
       Supplier<MembershipStatus> membership,
       Supplier<String> storeDamage,
-      Supplier<List<String>> awaitsConfirm) {
+      Supplier<List<String>> awaitsConfirm,
+      BooleanSupplier lacksKey) {
+    this.lacksKey = lacksKey;
     this.name = name;
     this.core = core;
     this.node = node;
@@ -70,6 +74,9 @@ public final class HealthRoutes implements Feature {
   private ApiResponse ready() {
     if (!readiness.isReady()) {
       throw HttpProblem.notNow(name + " is starting, has stopped, or cannot reach another rack.");
+    }
+    if (lacksKey.getAsBoolean()) {
+      throw HttpProblem.notNow(name + " lacks the key from `keys use`. Copy cluster.key to it.");
     }
     return ApiResponse.text(name + " is ready\n");
   }

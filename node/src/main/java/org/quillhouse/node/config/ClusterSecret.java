@@ -1,5 +1,6 @@
 package org.quillhouse.node.config;
 
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -8,7 +9,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -26,12 +29,19 @@ public final class ClusterSecret {
   private final KeyRing.Key secret;
   private final boolean restored;
   private final @Nullable Path file;
+
+  /// Stands in if all the file's keys have been dropped. Nobody else has it, so it opens nothing.
+  private final Supplier<KeyRing.Key> spare = Suppliers.memoize(KeyRing.Key::generate);
+
+  private KeyRing ringInFile;
+  private volatile Set<String> heardDropped = Set.of();
   private volatile KeyRing ring;
 
   private ClusterSecret(KeyRing.Key secret, boolean restored, KeyRing ring, @Nullable Path file) {
     this.secret = secret;
     this.restored = restored;
     this.ring = ring;
+    ringInFile = ring;
     this.file = file;
   }
 
@@ -78,11 +88,34 @@ public final class ClusterSecret {
       if (!now.secret.equals(secret)) {
         return Optional.of(file + " is another cluster's");
       }
-      ring = now.ring.equals(ring) ? ring : now.ring;
+      ringInFile = now.ring;
+      applyDropped();
       return Optional.empty();
     } catch (SetupException e) {
       return Optional.of(String.valueOf(e.getMessage()));
     }
+  }
+
+  /// Takes these keys out of the [#ring] at once, whatever the file has now or later.
+  public synchronized void drop(Set<String> ids) {
+    if (!ids.equals(heardDropped)) {
+      heardDropped = Set.copyOf(ids);
+      applyDropped();
+    }
+  }
+
+  public boolean isDropped(String id) {
+    return heardDropped.contains(id) || ring.dropped().contains(id);
+  }
+
+  public synchronized boolean hasDroppedKeysInFile() {
+    return !ring.equals(ringInFile);
+  }
+
+  private void applyDropped() {
+    KeyRing next =
+        heardDropped.isEmpty() ? ringInFile : ringInFile.without(heardDropped, spare.get());
+    ring = next.equals(ring) ? ring : next;
   }
 
   public ClusterSecret with(KeyRing other) {
@@ -98,14 +131,18 @@ public final class ClusterSecret {
   /// @param earlier the keys of the clusters whose receipts the restored one honours
   public ClusterSecret asRestored(List<ReceiptKey> earlier) {
     return new ClusterSecret(
-        secret, true, new KeyRing(ring.keys(), ring.signing(), List.of(), earlier), null);
+        secret,
+        true,
+        new KeyRing(ring.keys(), ring.signing(), List.of(), earlier, ring.dropped()),
+        null);
   }
 
   /// The same, but it also takes the tokens that an earlier cluster's customers have.
   public ClusterSecret keepingCustomersOf(KeyRing earlier) {
     List<KeyRing.Key> kept =
         Stream.concat(earlier.customersKeys().stream(), earlier.keys().stream()).toList();
-    return with(new KeyRing(ring.keys(), ring.signing(), kept, ring.earlierReceiptKeys()));
+    return with(
+        new KeyRing(ring.keys(), ring.signing(), kept, ring.earlierReceiptKeys(), ring.dropped()));
   }
 
   /// What [#read] reads.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,8 +18,14 @@ import org.quillhouse.text.edit.Preconditions;
 /// @param keys oldest first
 /// @param customersKeys those of the cluster before a restore, good only for customers' tokens
 /// @param earlierReceiptKeys those of the clusters that this one was restored from
+/// @param dropped the ids of the keys that it has had, and that open nothing any more
 public record KeyRing(
-    List<Key> keys, Key signing, List<Key> customersKeys, List<ReceiptKey> earlierReceiptKeys) {
+    List<Key> keys,
+    Key signing,
+    List<Key> customersKeys,
+    List<ReceiptKey> earlierReceiptKeys,
+    List<String> dropped) {
+  private static final String DROPPED = "dropped ";
   private static final String ACCEPTS = "accepts ";
   private static final String SIGNS = "signs ";
   private static final String CUSTOMERS = "customers ";
@@ -58,10 +65,16 @@ public record KeyRing(
     keys = List.copyOf(keys);
     customersKeys = List.copyOf(customersKeys);
     earlierReceiptKeys = List.copyOf(earlierReceiptKeys);
+    dropped = dropped.stream().sorted().distinct().toList();
+    Preconditions.checkArgument(dropped.stream().allMatch(KeyRing::isId), "an id is 8 hex digits");
+  }
+
+  public static boolean isId(String text) {
+    return text.matches("[0-9a-f]{8}");
   }
 
   static KeyRing of(Key only) {
-    return new KeyRing(List.of(only), only, List.of(), List.of());
+    return new KeyRing(List.of(only), only, List.of(), List.of(), List.of());
   }
 
   /// @param secret the only key if no line names one
@@ -71,6 +84,7 @@ public record KeyRing(
     var signing = new ArrayList<Key>();
     var customers = new ArrayList<Key>();
     var receipts = new ArrayList<ReceiptKey>();
+    var dropped = new ArrayList<String>();
     for (String line : lines) {
       if (line.startsWith(SIGNS)) {
         signing.add(new Key(line.substring(SIGNS.length())));
@@ -79,20 +93,23 @@ public record KeyRing(
         keys.add(new Key(line.substring(ACCEPTS.length())));
       } else if (line.startsWith(CUSTOMERS)) {
         customers.add(new Key(line.substring(CUSTOMERS.length())));
+      } else if (line.startsWith(DROPPED)) {
+        dropped.add(line.substring(DROPPED.length()));
       } else {
         receipts.add(ReceiptKey.parse(line));
       }
     }
     if (keys.isEmpty()) {
-      return new KeyRing(List.of(secret), secret, customers, receipts);
+      return new KeyRing(List.of(secret), secret, customers, receipts, dropped);
     }
     Preconditions.checkArgument(signing.size() == 1, "exactly one key must sign");
-    return new KeyRing(keys, signing.getFirst(), customers, receipts);
+    return new KeyRing(keys, signing.getFirst(), customers, receipts, dropped);
   }
 
   List<String> lines(Key secret) {
     var lines = new ArrayList<String>();
     earlierReceiptKeys.forEach(it -> lines.add(it.spelled()));
+    dropped.forEach(it -> lines.add(DROPPED + it));
     customersKeys.forEach(it -> lines.add(CUSTOMERS + it.hex()));
     if (!keys.equals(List.of(secret))) {
       keys.forEach(it -> lines.add((it.equals(signing) ? SIGNS : ACCEPTS) + it.hex()));
@@ -118,15 +135,33 @@ public record KeyRing(
         Stream.concat(keys.stream(), Stream.of(Key.generate())).toList(),
         signing,
         customersKeys,
-        earlierReceiptKeys);
+        earlierReceiptKeys,
+        dropped);
   }
 
   public KeyRing signingWithNewest() {
-    return new KeyRing(keys, newest(), customersKeys, earlierReceiptKeys);
+    return new KeyRing(keys, newest(), customersKeys, earlierReceiptKeys, dropped);
   }
 
-  /// Whoever had the old keys also had those of earlier clusters, so these go too.
   public KeyRing withOnlyNewest() {
-    return of(newest());
+    return without(ids().stream().filter(it -> !it.equals(newest().id())).toList(), newest());
+  }
+
+  /// Whoever had an old key also had those of earlier clusters, so these go with it.
+  ///
+  /// @param spare is its only key if no other is left
+  KeyRing without(Collection<String> ids, Key spare) {
+    List<String> going = ids().stream().filter(ids::contains).toList();
+    if (going.isEmpty()) {
+      return this;
+    }
+    List<Key> kept = keys.stream().filter(it -> !going.contains(it.id())).toList();
+    List<Key> left = kept.isEmpty() ? List.of(spare) : kept;
+    return new KeyRing(
+        left,
+        left.contains(signing) ? signing : left.getLast(),
+        List.of(),
+        List.of(),
+        Stream.concat(dropped.stream(), going.stream()).toList());
   }
 }

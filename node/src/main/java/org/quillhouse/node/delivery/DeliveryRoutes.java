@@ -123,10 +123,8 @@ public final class DeliveryRoutes implements Feature {
             terms,
             request.isOn("new-secret"),
             present,
-            was -> {
-              checkMatch(request, was.tag());
-              checkWidening(request, was.customer().terms(), terms);
-            });
+            Conditions.of(request),
+            was -> checkWidening(request, was.terms(), terms));
     // Neither a wrong time of day nor a suspension alone can make this too early.
     InstantSource end =
         () ->
@@ -141,16 +139,6 @@ public final class DeliveryRoutes implements Feature {
     return ApiResponse.json(jsonOf(set)).with("ETag", set.tag());
   }
 
-  private static void checkMatch(ApiRequest request, String tag) {
-    List<String> given = request.headers("If-Match");
-    if (given.isEmpty()) {
-      throw new HttpProblem(
-          428, "This customer has a record. To replace it, send its tag in If-Match.");
-    } else if (!given.contains(tag)) {
-      throw new HttpProblem(412, "This customer's record has changed. Look at it, and try again.");
-    }
-  }
-
   /// Forgetting the filters must not sell a customer the whole wire.
   private static void checkWidening(ApiRequest request, Customer.Terms was, Customer.Terms next) {
     if (next.purchase().equals(Customer.Purchase.EVERYTHING)
@@ -163,7 +151,8 @@ public final class DeliveryRoutes implements Feature {
   }
 
   private static ObjectNode jsonOf(Customers.Tagged it) {
-    return Json.MAPPER.<ObjectNode>valueToTree(it.customer()).put("tag", it.tag());
+    ObjectNode json = Json.MAPPER.<ObjectNode>valueToTree(it.customer()).put("tag", it.tag());
+    return it.isRevoked() ? json.put("revoked", true) : json;
   }
 
   private ApiResponse pushed() throws InterruptedException, CoreBusyException {

@@ -17,13 +17,15 @@ import org.quillhouse.node.signoff.FeedRoutes;
 ///   again: their records are in doubt, or they have no URL just now, and may get one back.
 /// @param rivalRevisions for each target, the highest earlier one that another deliverer has
 ///   claimed, or 0. That one's permit may still be valid.
+/// @param overtakers for each customer, the highest later one that somebody else may have posted
 public record PushPermit(
     Map<String, Target> targets,
     List<FeedRoutes.Push> next,
     Set<String> unclaimed,
     boolean isForNobody,
     Set<String> decidedFor,
-    Map<String, Integer> rivalRevisions) {
+    Map<String, Integer> rivalRevisions,
+    List<FeedRoutes.Push> overtakers) {
   public static final long VALID_MILLIS = 2_000;
 
   public boolean isFinalFor(String customer) {
@@ -31,7 +33,15 @@ public record PushPermit(
   }
 
   public Optional<FeedRoutes.Push> nextFor(String customer) {
-    return next.stream()
+    return oneFor(customer, next);
+  }
+
+  public Optional<FeedRoutes.Push> overtakerFor(String customer) {
+    return oneFor(customer, overtakers);
+  }
+
+  private static Optional<FeedRoutes.Push> oneFor(String customer, List<FeedRoutes.Push> pushes) {
+    return pushes.stream()
         .filter(it -> it.customers().contains(customer))
         .findFirst()
         .map(FeedRoutes.Push::withoutCustomers);

@@ -44,12 +44,13 @@ public record PushPermits(SignOffStore store, Feed feed) {
             .toList();
     SignOffs signOffs = feed.publisher().signOffsOf(claim.story());
     String id = claim.id();
+    CustomerRecords records = customers.run();
+    List<FeedRoutes.Push> overtakers = overtakersOf(claim, claims, signOffs, records);
     if (!signOffs.fateOf(id).equals(Optional.of(Fate.OUT))
         || (signOffs.isKilled(id)
             && signOffs.find(id).filter(it -> !it.kind().hasWords()).isEmpty())) {
-      return new PushPermit(Map.of(), List.of(), Set.of(), true, Set.of(), Map.of());
+      return new PushPermit(Map.of(), List.of(), Set.of(), true, Set.of(), Map.of(), overtakers);
     }
-    CustomerRecords records = customers.run();
     Entitlement entitlement = records.entitlementTo(id, signOffs);
     var owed = new ArrayList<>(records.pushedWith(entitlement));
     removePassed(owed, claim, claims, signOffs, records);
@@ -96,7 +97,38 @@ public record PushPermits(SignOffStore store, Feed feed) {
         unclaimed,
         false,
         records.isConfirmed() ? namesOf(records.pushed().stream()) : Set.of(),
-        rivalRevisions);
+        rivalRevisions,
+        overtakers);
+  }
+
+  /// A customer that has no URL just now is named too, since it may get one back.
+  private static List<FeedRoutes.Push> overtakersOf(
+      PushPermit.Claim claim, List<SavedClaim> claims, SignOffs signOffs, CustomerRecords records) {
+    if (signOffs.fateOf(claim.id()).isEmpty()) {
+      return List.of();
+    }
+    Map<String, List<SavedClaim>> othersById = othersById(claim, claims);
+    var left = new ArrayList<>(records.byName().values());
+    var overtakers = new ArrayList<FeedRoutes.Push>();
+    for (String id : laterThan(claim.id(), signOffs)) {
+      List<SavedClaim> others = othersById.get(id);
+      if (others != null && !left.isEmpty()) {
+        Entitlement later = records.entitlementTo(id, signOffs);
+        Set<String> names =
+            namesOf(left.stream().filter(it -> isClaimedFor(it, others) && later.hasIncluded(it)));
+        if (left.removeIf(it -> names.contains(it.terms().name()))) {
+          overtakers.add(FeedRoutes.Push.of(later.signOff(), names));
+        }
+      }
+    }
+    return overtakers;
+  }
+
+  private static Map<String, List<SavedClaim>> othersById(
+      PushPermit.Claim claim, List<SavedClaim> claims) {
+    return claims.stream()
+        .filter(it -> it.memory() != claim.memory())
+        .collect(Collectors.groupingBy(SavedClaim::id));
   }
 
   /// Takes out those who may have been posted a later revision.
@@ -106,10 +138,7 @@ public record PushPermits(SignOffStore store, Feed feed) {
       List<SavedClaim> claims,
       SignOffs signOffs,
       CustomerRecords records) {
-    Map<String, List<SavedClaim>> othersById =
-        claims.stream()
-            .filter(it -> it.memory() != claim.memory())
-            .collect(Collectors.groupingBy(SavedClaim::id));
+    Map<String, List<SavedClaim>> othersById = othersById(claim, claims);
     Rebuilds.Loss loss = store.lastLossOf(claim.story());
     for (String id : laterThan(claim.id(), signOffs)) {
       if (owed.isEmpty()) {

@@ -46,16 +46,22 @@ public record Conditions(List<String> ifMatch, List<String> ifNoneMatch) {
         || (tag != null && (ifNoneMatch.contains(tag) || ifNoneMatch.contains("W/" + tag)));
   }
 
-  /// For a setting of the cluster, which a request is about to change.
+  /// Whether a request for a setting of the cluster is to be written. One that names the present
+  /// `tag` always is, so that the tag changes and no earlier request with it can land later.
   ///
   /// @param isSet whether it has ever had a value
-  /// @throws HttpProblem unless this names `tag`, or names none and the setting was never set
-  public void checkMayReplace(String setting, String tag, boolean isSet) {
-    if (failsIfMatch(tag)) {
+  /// @param isChange whether the request's value differs from the present one
+  /// @throws HttpProblem for a change, unless this names `tag`, or names none and the setting was
+  ///   never set
+  public boolean callsForWrite(String setting, String tag, boolean isSet, boolean isChange) {
+    if (!isChange) {
+      return ifMatch.contains(tag);
+    } else if (failsIfMatch(tag)) {
       throw new HttpProblem(412, "Somebody has just changed " + setting + ". Try again.");
     } else if (isSet && !namesATag()) {
       throw new HttpProblem(428, "To replace " + setting + ", send the ETag of a GET in If-Match.");
     }
+    return true;
   }
 
   /// The answer to a GET that would get `whole` if it had no conditions.

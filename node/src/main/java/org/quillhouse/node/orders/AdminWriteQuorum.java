@@ -31,40 +31,40 @@ public record AdminWriteQuorum(CoreLoop core, ClusterView node, GossipMap orders
   private static final Duration UNAWARE_TIME =
       Duration.ofMillis(Authenticator.MAX_NEWS_AGE_MILLIS).plusSeconds(1);
 
-  private static final Pattern STATUS = Pattern.compile("/api/(status|cluster(/.*)?)");
+  /// These have no story in them, and are needed most when a node is alone.
+  private static final Pattern STATUS = Pattern.compile("/api/(me|status|cluster(/.*)?)");
 
-  /// Has a route for admins, or `?copy=local`, take no request before this node has heard of
-  /// revocations from another rack. Nothing that it then does need reach another node, as a story's
-  /// read or a sign-off must.
+  /// These answer only from a quorum's read, which brings the news with it.
+  private static final Pattern READ_BY_QUORUM =
+      Pattern.compile("/api/(wire|stories/\\{story}(/.*)?)");
+
+  /// Has a route take no request before this node has heard of orders from another rack, unless it
+  /// only shows the [#STATUS] or reads by a quorum.
   ///
   /// A token for one request is exempt, so that an operator can mend a node that is alone. Whoever
-  /// made that has the cluster's secret, which no revocation can stop. So is a look at the state of
-  /// the node or the cluster, which has no story in it and is needed most when a node is alone.
-  public Route guarding(Route route) {
-    boolean isStatus = route.method().equals("GET") && STATUS.matcher(route.pattern()).matches();
-    if (route.action() == UserAction.READ) {
-      return route.answeredBy(request -> {
-        if (request.query().containsKey("copy") && !Tokens.isForOneRequest(request.token())) {
-          ClockCheck.await(core, node);
-          NewsOfOrders.await(core, node);
-        }
-        return route.handler().answer(request);
-      });
-    } else if (route.action() != UserAction.ADMINISTER || isStatus) {
+  /// made that has the cluster's key, which no revocation can stop.
+  public Route guarding(Route route, Tokens tokens) {
+    if (route.action() == null
+        || (route.method().equals("GET") && STATUS.matcher(route.pattern()).matches())) {
       return route;
     }
-    Route.Handler guarded =
-        request -> {
-          if (!Tokens.isForOneRequest(request.token())) {
-            // Each node confirms an order with all the orders that it has.
-            spread(Map.of());
-            // A node with an empty disk confirms too, but has lost the revocations.
-            NewsOfOrders.await(core, node);
-            request.checkTokenAgain().run();
-          }
-          return route.handler().answer(request);
-        };
-    return route.answeredBy(guarded);
+    boolean isForAdmins = route.action() == UserAction.ADMINISTER;
+    boolean readsByQuorum = !isForAdmins && READ_BY_QUORUM.matcher(route.pattern()).matches();
+    return route.answeredBy(request -> {
+      boolean isLocal = route.action() == UserAction.READ && request.query().containsKey("copy");
+      if ((isLocal || !readsByQuorum) && !tokens.provesACurrentKey(request.token())) {
+        if (isLocal) {
+          ClockCheck.await(core, node);
+        } else if (isForAdmins && !Tokens.isForOneRequest(request.token())) {
+          // Each node confirms an order with all the orders that it has.
+          spread(Map.of());
+        }
+        // A node with an empty disk confirms too, but has lost the revocations.
+        NewsOfOrders.await(core, node);
+        request.checkTokenAgain().run();
+      }
+      return route.handler().answer(request);
+    });
   }
 
   /// Returns the nodes that have not confirmed, and will learn of it when they are back. Throws a

@@ -115,7 +115,7 @@ final class SharedLists {
   Answer answerTo(ListRequest asked, ApiRequest request, int news)
       throws InterruptedException, CoreBusyException {
     ClockCheck.await(core, node);
-    // An index answers without any other node.
+    // An index answers without any other node, and a request may have waited long for a change.
     NewsOfOrders.await(core, node);
     String user = request.user();
     Answer answer = sharedAnswer(asked, news, user);

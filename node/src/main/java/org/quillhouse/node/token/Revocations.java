@@ -39,6 +39,12 @@ public record Revocations(GossipMap orders) {
     return revocation != null && issuedAtEpochSeconds <= revocation.epochSeconds();
   }
 
+  /// The last second in which a token of the user's that is now void was issued, or 0.
+  public long lastOf(String user) {
+    GossipMap.Entry revocation = orders.get(REVOKED + user);
+    return revocation == null ? 0 : revocation.epochSeconds();
+  }
+
   public SortedMap<String, GossipMap.Entry> all() {
     return orders.under(REVOKED);
   }

@@ -21,6 +21,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.config.Json;
@@ -45,6 +48,11 @@ public final class Tokens implements Authenticator {
   private static final JWSHeader HEADER = new JWSHeader(JWSAlgorithm.HS256);
   private static final String ENCODED_HEADER = HEADER.toBase64URL() + ".";
   private static final TurnedDown NOT_OURS = new TurnedDown("the token is not one of this cluster");
+  private static final TurnedDown KEY_LACKING =
+      new TurnedDown("this node's cluster.key lacks the key that signed the token", true);
+  private static final String KEY = "key";
+  private static final Pattern KEY_CLAIM =
+      Pattern.compile("\"" + KEY + "\":\"([0-9a-f]{8})([0-9a-f]{8})\"");
 
   /// Short, but longer than any two machines' clocks should differ by.
   private static final Duration REQUEST_LIFETIME = Duration.ofMinutes(10);
@@ -151,6 +159,27 @@ public final class Tokens implements Authenticator {
     }
   }
 
+  /// Whether it came from [#issueFor], with a key that has not been replaced here. An older key may
+  /// have been dropped without this node's hearing of it.
+  public boolean provesACurrentKey(String token) {
+    try {
+      Derived keys = keys();
+      List<KeyRing.Key> all = keys.ring().keys();
+      List<KeyRing.Key> current = all.subList(all.indexOf(keys.ring().signing()), all.size());
+      return isForOneRequest(token)
+          && signerOf(SignedJWT.parse(token), keys)
+              .filter(it -> current.contains(it.key()))
+              .isPresent();
+    } catch (ParseException | JOSEException _) {
+      return false;
+    }
+  }
+
+  /// A key's id with a checksum, so that a mangled token does not pass for one of a new key.
+  private String claimFor(String keyId) {
+    return keyId + HexFormat.of().formatHex(secret.keyFor("key " + keyId), 0, Integer.BYTES);
+  }
+
   private String issue(
       String user,
       UserRole role,
@@ -158,11 +187,13 @@ public final class Tokens implements Authenticator {
       Duration lifetime,
       @Nullable String audience) {
     Instant now = clock.instant();
+    Derived keys = keys();
     var claims =
         new JWTClaimsSet.Builder()
             .issuer(issuer)
             .subject(user)
             .audience(audience)
+            .claim(KEY, claimFor(keys.ring().signing().id()))
             .claim("role", role.name().toLowerCase(Locale.ROOT))
             .claim("groups", groups.isEmpty() ? null : groups)
             .issueTime(Date.from(now))
@@ -170,7 +201,7 @@ public final class Tokens implements Authenticator {
             .build();
     var token = new SignedJWT(HEADER, claims);
     try {
-      token.sign(keys().signer());
+      token.sign(keys.signer());
     } catch (JOSEException e) {
       throw new IllegalStateException("every JDK has HmacSHA256", e);
     }
@@ -204,18 +235,36 @@ public final class Tokens implements Authenticator {
     try {
       SignedJWT parsed = SignedJWT.parse(token);
       Derived keys = keys();
-      // A ring has a few keys at most, so a token need not name its own.
-      for (Accepted each : keys.accepted()) {
-        if (each.verifier()
-                .verify(parsed.getHeader(), parsed.getSigningInput(), parsed.getSignature())
-            && isCanonical(parsed)) {
-          return verdictOn(parsed.getJWTClaimsSet(), path, each, keys.ring());
-        }
+      Optional<Accepted> signer = signerOf(parsed, keys);
+      if (signer.isPresent()) {
+        return verdictOn(parsed.getJWTClaimsSet(), path, signer.get(), keys.ring());
       }
-      return NOT_OURS;
+      return namesALackingKey(parsed, keys.ring()) ? KEY_LACKING : NOT_OURS;
     } catch (ParseException | JOSEException | IllegalArgumentException _) {
       return NOT_OURS;
     }
+  }
+
+  private static Optional<Accepted> signerOf(SignedJWT token, Derived keys) throws JOSEException {
+    for (Accepted each : keys.accepted()) {
+      if (each.verifier().verify(token.getHeader(), token.getSigningInput(), token.getSignature())
+          && isCanonical(token)) {
+        return Optional.of(each);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /// The token is not signed by any key here, so its claims are searched, and not parsed.
+  private boolean namesALackingKey(SignedJWT token, KeyRing ring) {
+    Matcher claim = KEY_CLAIM.matcher(token.getPayload().toString());
+    if (!claim.find()) {
+      return false;
+    }
+    String id = claim.group(1);
+    return claimFor(id).equals(id + claim.group(2))
+        && !ring.ids().contains(id)
+        && !secret.isDropped(id);
   }
 
   // Base64 decoders pass over stray characters and spare bits. A token has one spelling.

@@ -134,11 +134,11 @@ public final class MediaTopics implements Feature {
       throw HttpProblem.badRequest("The topics must be Unicode, and come to at most 200 KB.");
     }
     ledger.change(present -> {
-      if (present.byCode().equals(topicsIn(entry))) {
-        return Optional.empty();
-      }
-      Conditions.of(request).checkMayReplace("the topics", present.tag(), present.isSet());
-      return Optional.of(entry);
+      boolean isChange = !present.byCode().equals(topicsIn(entry));
+      return Conditions.of(request)
+              .callsForWrite("the topics", present.tag(), present.isSet(), isChange)
+          ? Optional.of(entry)
+          : Optional.empty();
     });
     return ApiResponse.json(Map.of("topics", topics.length));
   }

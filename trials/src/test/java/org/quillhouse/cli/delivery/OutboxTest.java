@@ -33,6 +33,41 @@ class OutboxTest {
   }
 
   @Test
+  void aCorrectionGivesWayToLaterWordsOnlyAfterHalfAMinuteOfRefusals() {
+    owe("toll", 2, SignOffKind.CORRECTION);
+    owe("toll", 3, SignOffKind.UPDATE);
+
+    while (!attempt(new Outcome.Failed(Outcome.Fault.REFUSED, "500", 0)).givesWay()) {
+      assertThat(nowMillis).isLessThan(40_000);
+    }
+
+    assertThat(nowMillis).isGreaterThan(30_000);
+  }
+
+  @Test
+  void aCustomerThatRefusesEverythingLosesNoCorrection() {
+    for (String story : List.of("toll", "verdict")) {
+      owe(story, 2, SignOffKind.CORRECTION);
+      owe(story, 3, SignOffKind.UPDATE);
+    }
+
+    assertThat(
+            Stream.generate(() -> attempt(new Outcome.Failed(Outcome.Fault.REFUSED, "401", 0)))
+                .limit(1_000))
+        .noneMatch(Outbox.Attempt::givesWay);
+  }
+
+  @Test
+  void aRefusedCorrectionHoldsUpNoHold() {
+    owe("toll", 2, SignOffKind.CORRECTION);
+    owe("toll", 3, SignOffKind.HOLD);
+    var refusal = new Outcome.Failed(Outcome.Fault.REFUSED, "500", 0);
+
+    assertThat(Stream.generate(() -> attempt(refusal).givesWay()).limit(4))
+        .containsExactly(false, false, false, true);
+  }
+
+  @Test
   void aCustomerThatIsDownLosesNoRevision() {
     owe("toll", 1, SignOffKind.RELEASE);
     owe("toll", 2, SignOffKind.CORRECTION);

@@ -35,7 +35,8 @@ class PosterTest {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     String url = "http://127.0.0.1:" + server.getAddress().getPort();
     var targets = Map.of("times", new PushPermit.Target(url, "ninjs", "whsec_AAAA"));
-    var permit = new PushPermit(targets, List.of(), Set.of(), false, targets.keySet(), Map.of());
+    var permit =
+        new PushPermit(targets, List.of(), Set.of(), false, targets.keySet(), Map.of(), List.of());
     server.createContext(
         "/", HttpHandlers.of(200, new Headers(), Json.MAPPER.writeValueAsString(permit)));
     server.createContext("/api/status", HttpHandlers.of(503, new Headers(), ""));

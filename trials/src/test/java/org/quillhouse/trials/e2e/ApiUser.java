@@ -49,9 +49,13 @@ record ApiUser(LocalCluster cluster, Node node, String token) {
         cluster
             .request(node, "/api" + path)
             .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
-            .header("If-Match", send("GET", path, "").headers().firstValue("ETag").orElseThrow());
+            .header("If-Match", tagOf(path));
     return SignOffFixture.json(
         SignOffFixture.firstAnswer(() -> cluster.send(request.copy(), token).join()));
+  }
+
+  String tagOf(String path) {
+    return send("GET", path, "").headers().firstValue("ETag").orElseThrow();
   }
 
   int status(String path) {

@@ -256,7 +256,7 @@ final class DamagedBackupTest {
         Eventually.eventually(
             () -> assertThat(root.json("/delivery/progress").toString()).contains("herald"));
 
-        ApiUser.command(cluster, "customer", "set", "herald");
+        ApiUser.command(cluster, "customer", "set", "herald", "--drop", "push");
         ApiUser.command(cluster, "customer", "set", "tribune", "--push", receiver.url());
 
         Eventually.eventually(
@@ -279,7 +279,7 @@ final class DamagedBackupTest {
       String libel = root.sign("libel", "release", null);
       whileDelivering(cluster, () -> awaitHeraldsPlace(root));
 
-      ApiUser.command(cluster, "customer", "set", "herald");
+      ApiUser.command(cluster, "customer", "set", "herald", "--drop", "push");
 
       awaitPush(cluster, herald, killAndSetAgain(cluster, herald, libel));
     }
@@ -299,7 +299,7 @@ final class DamagedBackupTest {
           () -> {
             awaitHeraldsPlace(root);
             root.json("POST", "/delivery/progress", "{\"groups\":[]}");
-            ApiUser.command(cluster, "customer", "set", "herald");
+            ApiUser.command(cluster, "customer", "set", "herald", "--drop", "push");
             awaitHeraldsPlace(root);
           });
 

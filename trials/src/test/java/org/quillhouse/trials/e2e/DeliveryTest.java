@@ -22,7 +22,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -116,8 +120,130 @@ class DeliveryTest {
     } finally {
       deliverers.forEach(Launcher::kill);
       receiver.stop(0);
-      command("customer", "set", "herald", "--desk", "weather");
+      command("customer", "set", "herald", "--desk", "weather", "--drop", "push");
     }
+  }
+
+  @Test
+  void aDelivererWhosePostCameAfterTheKillPostsTheKillAgain() throws Exception {
+    var hasArrived = new CountDownLatch(1);
+    var mayBeRead = new Semaphore(0);
+    HttpServer receiver = startReceiver();
+    receiver.createContext(
+        "/late",
+        exchange -> {
+          if (hasArrived.getCount() > 0) {
+            hasArrived.countDown();
+            mayBeRead.acquireUninterruptibly();
+          }
+          receive(exchange);
+        });
+    String url = "http://127.0.0.1:" + receiver.getAddress().getPort();
+    command("customer", "set", "late", "--desk", "crime", "--push", url + "/late");
+    var deliverers = new ArrayList<>(List.of(deliverer()));
+    try {
+      String libel = release("libel", "{'desk':'crime'}");
+      hasArrived.await();
+      Launcher.pause(deliverers);
+      deliverers.add(deliverer());
+      String kill = eve.sign("libel", "kill", libel);
+      eventually(() -> assertThat(idsTakenBy("/late")).containsExactly(kill));
+      mayBeRead.release();
+      eventually(() -> assertThat(idsTakenBy("/late")).containsExactly(kill, libel));
+
+      Launcher.signal(deliverers.getFirst(), "CONT");
+
+      eventually(() -> assertThat(postsTo("/late").getLast().id()).isEqualTo(kill));
+    } finally {
+      mayBeRead.release();
+      deliverers.forEach(Launcher::kill);
+      receiver.stop(0);
+      command("customer", "set", "late", "--desk", "crime", "--drop", "push");
+    }
+  }
+
+  @Test
+  void aRevokedCustomerIsPushedNothingUntilItIsSetAgain() throws IOException {
+    HttpServer receiver = startReceiver();
+    String url = "http://127.0.0.1:" + receiver.getAddress().getPort();
+    for (String name : List.of("former", "loyal")) {
+      command("token", "--user", name, "--role", "wire");
+      command("customer", "set", name, "--desk", "ports", "--push", url + "/" + name);
+    }
+    Process deliverer = deliverer();
+    try {
+      String first = release("harbour", "{'desk':'ports'}");
+      eventually(() -> assertThat(idsTakenBy("/former")).contains(first));
+
+      String said = command("revoke", "former");
+
+      var later = new ArrayList<>(List.of(first));
+      for (String story : List.of("pier", "quay")) {
+        later.add(release(story, "{'desk':'ports'}"));
+        eventually(() -> assertThat(idsTakenBy("/loyal")).containsAll(later));
+      }
+      assertThat(idsTakenBy("/former")).containsExactly(first);
+      assertThat(said).contains("Its pushes have ended");
+      assertThat(command("customer", "list")).containsPattern("former.*\"revoked\":true");
+      command("customer", "set", "former", "--desk", "ports", "--push", url + "/former");
+      eventually(() -> assertThat(idsTakenBy("/former")).containsAll(later));
+    } finally {
+      Launcher.kill(deliverer);
+      receiver.stop(0);
+      for (String name : List.of("former", "loyal")) {
+        command("customer", "set", name, "--desk", "ports", "--drop", "push");
+      }
+    }
+  }
+
+  @Test
+  void aCommandThatLeavesOutAFilterTheUrlOrTheFormatIsRefused() {
+    String set = "customer set forgetful --desk tides ";
+    String push = " --push http://127.0.0.1:1";
+    String record = command((set + "--language en --format newsml" + push).split(" "));
+
+    Map.of(
+            "--format newsml" + push,
+            "--drop language",
+            "--language en --format newsml",
+            "--drop push",
+            "--language en" + push,
+            "--format ninjs")
+        .forEach((options, advice) ->
+            assertThatThrownBy(() -> command((set + options).split(" ")))
+                .hasMessageContaining(advice));
+
+    assertThat(command("customer", "list")).contains(record);
+    assertThat(command((set + "--drop language,push").split(" ")))
+        .contains("\"languages\":[]", "\"push\":\"\"");
+  }
+
+  @Test
+  void aWriteThatChangesNoSettingStillEndsItsTag() {
+    ApiUser admin = user("root", "admin", "n2");
+    command("customer", "set", "steady", "--desk", "sport");
+    List<Supplier<String>> tags =
+        List.of(
+            () ->
+                admin
+                    .json("/customers")
+                    .valueStream()
+                    .filter(it -> it.at("/terms/name").asString().equals("steady"))
+                    .map(it -> it.get("tag").asString())
+                    .collect(Collectors.joining()),
+            () -> admin.tagOf("/provider"),
+            () -> admin.tagOf("/topics"));
+    List<String> before = tags.stream().map(Supplier::get).toList();
+
+    command("customer", "set", "steady", "--desk", "sport");
+    command("provider", "Steady News");
+    admin.replace("PUT", "/topics", admin.json("/topics").toString());
+    String named = tags.get(1).get();
+    command("provider", "Steady News");
+
+    assertThat(tags.stream().map(Supplier::get))
+        .doesNotContainAnyElementsOf(before)
+        .doesNotContain(named);
   }
 
   @Test
@@ -143,7 +269,7 @@ class DeliveryTest {
     } finally {
       Launcher.kill(deliverer);
       receiver.stop(0);
-      command("customer", "set", "globe", "--desk", "health");
+      command("customer", "set", "globe", "--desk", "health", "--drop", "push");
     }
   }
 
@@ -299,6 +425,7 @@ class DeliveryTest {
     HttpServer receiver =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::receive);
+    receiver.setExecutor(Thread::startVirtualThread);
     receiver.start();
     return receiver;
   }

@@ -147,6 +147,67 @@ final class KeysTest {
     }
   }
 
+  @Test
+  void aNodeThatWasSilentObeysBeforeItServes() throws IOException {
+    try (var site = LostSiteTest.small().start()) {
+      Node n3 = site.node("n3");
+      Path keysOfN3 = n3.config().resolveSibling("cluster.key");
+      var thief = new ApiUser(site, n3, site.adminToken());
+      thief.json("PUT", "/stories/inquiry/text", "The source is the clerk.");
+
+      String first = Files.readString(keysOfN3);
+      site.pause(n3);
+      ApiUser.command(site, "keys", "add");
+      ApiUser.command(site, "keys", "use");
+      String both = Files.readString(keysOfN3);
+      Files.writeString(keysOfN3, first);
+      site.resume(n3);
+
+      var eve = new ApiUser(site, n3, tokenFor(site, "eve", "editor"));
+      assertThat(statusOf(eve, "/api/stories/inquiry/text")).as("a new token").isEqualTo(503);
+      eventually(() -> assertThat(site.get(n3, "/ready").join().body()).contains("lacks the key"));
+      Files.writeString(keysOfN3, both);
+      eventually(() -> assertThat(site.isReady(n3)).isTrue());
+
+      site.pause(n3);
+      ApiUser.command(site, "keys", "drop");
+      Files.writeString(keysOfN3, both);
+      site.resume(n3);
+
+      for (String path : List.of("/stories/inquiry/text", "/names", "/reach", "/topics")) {
+        assertThat(thief.status(path)).as("the old key at %s", path).isEqualTo(401);
+      }
+      assertThat(eve.status("/stories/inquiry/text")).isEqualTo(200);
+      assertThat(keys(site, "drop").stderr())
+          .contains("n3", "still have the old keys in their files");
+    }
+  }
+
+  @Test
+  void aNodeThatMissedARevocationAnswersOnNoRoute() {
+    try (var site = LostSiteTest.small().start()) {
+      Node n3 = site.node("n3");
+      var guy = new ApiUser(site, n3, tokenFor(site, "guy", "editor"));
+      assertThat(guy.status("/topics")).isEqualTo(200);
+      site.kill(n3);
+      ApiUser.command(site, "revoke", "guy");
+      site.kill(List.of(site.node("n1"), site.node("n2")));
+      site.start(n3);
+      eventually(() -> assertThat(statusOf(guy, "/api/me")).isEqualTo(200));
+
+      for (String path : List.of("/api/names", "/api/reach?desk=sport", "/api/topics")) {
+        assertThat(statusOf(guy, path)).as(path).isEqualTo(503);
+      }
+    }
+  }
+
+  private static int statusOf(ApiUser user, String path) {
+    return user.cluster()
+        .send(user.cluster().request(user.node(), path), user.token())
+        .join()
+        .status();
+  }
+
   private static void assertThatARestoreKeepsOnly(String kept, List<String> others, Path backup) {
     try (var restored = LostSiteTest.small().init()) {
       restored.restore(backup, "--keep-customers-tokens").orThrow();

@@ -84,6 +84,10 @@ public record Customer(
         past);
   }
 
+  Customer withoutPushes() {
+    return new Customer(terms, secret, null, earlier);
+  }
+
   /// Whether an operator would set the two in the same way.
   public boolean isSetLike(Customer other) {
     return terms.equals(other.terms) && secret.equals(other.secret);

@@ -1,5 +1,7 @@
 package org.quillhouse.node.signoff.customer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -30,6 +32,7 @@ import org.quillhouse.node.signoff.feed.FeedLanes;
 import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignedText;
+import org.quillhouse.node.token.Revocations;
 import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.ledger.Ledger;
@@ -46,35 +49,55 @@ public final class Customers {
   private static final int SECRET_BYTES = 32;
 
   /// One of the two is set, or neither in a note of a loss that release 0.3.0 made.
-  private record Entry(@Nullable Customer customer, @Nullable String provider) {}
+  ///
+  /// @param issuedAt only in an admin's own write. It is the second after the customer's last
+  ///   revocation that the admin knew of, so a later one ends its pushes as it voids a token.
+  private record Entry(
+      @Nullable Customer customer, @Nullable String provider, @Nullable Long issuedAt)
+      implements Json.OfAnyRelease {
+    static String of(Customer customer, @Nullable Long issuedAt) {
+      return Json.MAPPER.writeValueAsString(new Entry(customer, null, issuedAt));
+    }
+  }
 
-  /// @param tags change whenever a customer's terms or secret do, and never come back
+  /// @param writes name the last write of each customer's record, and never come back
   private record Records(
       SortedMap<String, Customer> byName,
-      Map<String, String> tags,
+      Map<String, String> writes,
+      Map<String, Long> issuedAt,
       List<String> providers,
       SortedMap<String, List<Customer>> histories) {
     String provider() {
       return providers.isEmpty() ? "" : providers.getLast();
     }
 
-    Tagged tagged(String name) {
+    /// A revocation changes the tag too, so that no write from before it can undo it.
+    Tagged tagged(String name, long revokedAt) {
       return new Tagged(
-          Objects.requireNonNull(byName.get(name)), Objects.requireNonNull(tags.get(name)));
+          Objects.requireNonNull(byName.get(name)),
+          "\"" + writes.get(name) + (revokedAt == 0 ? "" : "-" + revokedAt) + "\"",
+          isRevoked(name, revokedAt));
+    }
+
+    boolean isRevoked(String name, long revokedAt) {
+      return revokedAt > 0 && issuedAt.getOrDefault(name, 0L) <= revokedAt;
     }
   }
 
   /// @param tag as `If-Match` must give it to replace the record
-  public record Tagged(Customer customer, String tag) {}
+  /// @param isRevoked whether its user has been revoked since it was set, which ends its pushes
+  public record Tagged(Customer customer, String tag, boolean isRevoked) {}
 
   private final CachedLedger<Records> ledger;
   private final StatementStore statements;
   private final MediaTopics topics;
   private final UnrecordedCustomers unrecorded;
   private final WireLoss loss;
+  private final Revocations revocations;
 
   public Customers(StatementStore statements, Rebuilds rebuilds, MediaTopics topics, Path data) {
     loss = new WireLoss(rebuilds);
+    revocations = new Revocations(rebuilds.quorum().orders());
     unrecorded = new UnrecordedCustomers(statements, rebuilds.quorum());
     this.statements = statements;
     this.topics = topics;
@@ -88,7 +111,7 @@ public final class Customers {
     var all = new ArrayList<>(statements);
     for (Customer customer : later) {
       var known = new Ledger(all);
-      String value = Json.MAPPER.writeValueAsString(new Entry(customer, null));
+      String value = Entry.of(customer, null);
       all.addAll(
           known.statementsToAdd(
               SettingEntries.next(known, Rebuilds.NONE, value), random.nextLong()));
@@ -105,7 +128,23 @@ public final class Customers {
   /// Throws a 503 if the records' homes are out of reach.
   public List<Tagged> all() throws InterruptedException, CoreBusyException {
     Records records = ledger.readFrom(statements);
-    return records.byName.keySet().stream().map(records::tagged).toList();
+    return records.byName.keySet().stream()
+        .map(name -> records.tagged(name, revocations.lastOf(name)))
+        .toList();
+  }
+
+  /// A revoked customer counts as having no URL, so it keeps its place.
+  private SortedMap<String, Customer> inForce(Records records) {
+    List<String> revoked =
+        records.byName.keySet().stream()
+            .filter(name -> records.isRevoked(name, revocations.lastOf(name)))
+            .toList();
+    if (revoked.isEmpty()) {
+      return records.byName;
+    }
+    var inForce = new TreeMap<>(records.byName);
+    revoked.forEach(name -> inForce.computeIfPresent(name, (_, it) -> it.withoutPushes()));
+    return inForce;
   }
 
   /// Reads the records from their homes, if the cluster has any.
@@ -125,7 +164,7 @@ public final class Customers {
     // Last, since a node that was away may have heard of it only in the course of that read.
     Rebuilds.Loss last = loss.last();
     return new CustomerRecords(
-        records.byName,
+        inForce(records),
         read.isPresent() || (records.byName.isEmpty() && !isBehind && !areAnnounced),
         last,
         WireLoss.isAfter(last, confirmed));
@@ -159,8 +198,7 @@ public final class Customers {
     ledger.change(records -> {
       Customer present = records.byName.get(lost.terms().name());
       boolean isUnchanged = present == null || (known != null && present.isSetLike(known));
-      return Optional.of(Json.MAPPER.writeValueAsString(new Entry(lost, null)))
-          .filter(_ -> isUnchanged);
+      return Optional.of(Entry.of(lost, null)).filter(_ -> isUnchanged);
     });
   }
 
@@ -172,7 +210,15 @@ public final class Customers {
 
   /// How many have a URL, as last read.
   public long pushed() {
-    return ledger.lastKnown().byName.values().stream().filter(it -> it.pushFrom() != null).count();
+    return inForce(ledger.lastKnown()).values().stream()
+        .filter(it -> it.pushFrom() != null)
+        .count();
+  }
+
+  /// As last read.
+  public boolean hasUrl(String name) {
+    Customer customer = ledger.lastKnown().byName.get(name);
+    return customer != null && customer.pushFrom() != null;
   }
 
   /// What the caller gets. Staff have no record, and get every item.
@@ -221,12 +267,17 @@ public final class Customers {
   }
 
   /// Replaces a record. The purchase that it ends counts as running until [#endEarlierPurchases].
-  /// Unless it draws a new secret, it is safe to repeat.
+  /// Unless it draws a new secret, it is safe to repeat. With the present tag it is written even if
+  /// it changes nothing, so that no earlier request with that tag can follow it.
   ///
   /// @param present where pushes are to begin, unless the customer has them already
   /// @param check gets a record that is about to be replaced, and may throw
   public Tagged set(
-      Customer.Terms terms, boolean hasNewSecret, FeedPlace present, Consumer<Tagged> check)
+      Customer.Terms terms,
+      boolean hasNewSecret,
+      FeedPlace present,
+      Conditions conditions,
+      Consumer<Customer> check)
       throws InterruptedException, CoreBusyException {
     announceIfFirst();
     Instant end = loss.awaitsAdmin() ? Customer.Past.UNKNOWN : Customer.Past.OPEN;
@@ -246,15 +297,17 @@ public final class Customers {
         ledger.change(it -> {
           Customer was = it.byName.getOrDefault(name, first);
           Customer next = was.changedTo(terms, hasNewSecret ? secret : was.secret(), present, end);
-          if (next.equals(it.byName.get(name))) {
-            return Optional.empty();
-          }
+          long revokedAt = revocations.lastOf(name);
           if (it.byName.containsKey(name)) {
-            check.accept(it.tagged(name));
+            String tag = it.tagged(name, revokedAt).tag();
+            if (!conditions.callsForWrite("this customer's record", tag, true, !next.equals(was))) {
+              return Optional.empty();
+            }
+            check.accept(was);
           }
-          return Optional.of(Json.MAPPER.writeValueAsString(new Entry(next, null)));
+          return Optional.of(Entry.of(next, revokedAt + 1));
         });
-    return after.tagged(name);
+    return after.tagged(name, revocations.lastOf(name));
   }
 
   /// Dates the end of the purchases that [#set] has replaced, since no node goes by them any more.
@@ -265,7 +318,7 @@ public final class Customers {
     boolean hasHadEverything = unrecorded.hasHadEverything(name);
     return ledger
         .change(records -> {
-          Customer was = records.tagged(name).customer;
+          Customer was = records.tagged(name, 0).customer;
           var earlier = new ArrayList<>(was.withPastEndedAt(end.instant()).earlier());
           if (hasHadEverything
               && earlier.stream()
@@ -274,9 +327,9 @@ public final class Customers {
           }
           return Optional.of(new Customer(was.terms(), was.secret(), was.pushFrom(), earlier))
               .filter(it -> !it.equals(was))
-              .map(it -> Json.MAPPER.writeValueAsString(new Entry(it, null)));
+              .map(it -> Entry.of(it, null));
         })
-        .tagged(name)
+        .tagged(name, 0)
         .customer;
   }
 
@@ -287,35 +340,46 @@ public final class Customers {
 
   public void setProvider(String name, Conditions conditions)
       throws InterruptedException, CoreBusyException {
-    ledger.change(it -> {
-      if (it.provider().equals(name)) {
-        return Optional.empty();
-      }
-      conditions.checkMayReplace(
-          "the provider", SettingEntries.tagOf(it.providers), !it.providers.isEmpty());
-      return Optional.of(Json.MAPPER.writeValueAsString(new Entry(null, name)));
-    });
+    ledger.change(it ->
+        conditions.callsForWrite(
+                "the provider",
+                SettingEntries.tagOf(it.providers),
+                !it.providers.isEmpty(),
+                !it.provider().equals(name))
+            ? Optional.of(Json.MAPPER.writeValueAsString(new Entry(null, name, null)))
+            : Optional.empty());
   }
 
   private static Records recordsIn(List<String> entries) {
     var byName = new TreeMap<String, Customer>();
     var providers = new ArrayList<String>();
     var histories = new TreeMap<String, List<Customer>>();
-    var tags = new HashMap<String, String>();
+    var writes = new HashMap<String, String>();
+    var issuedAt = new HashMap<String, Long>();
     for (int place = 0; place < entries.size(); place++) {
-      Entry entry = Json.MAPPER.readValue(entries.get(place), Entry.class);
+      Entry entry = Json.readAnswer(entries.get(place).getBytes(UTF_8), Entry.class);
       Optional.ofNullable(entry.provider).ifPresent(providers::add);
       if (entry.customer != null) {
         Customer next = entry.customer;
-        Customer was = byName.put(next.terms().name(), next);
-        if (was == null || !was.isSetLike(next)) {
-          histories.computeIfAbsent(next.terms().name(), _ -> new ArrayList<>()).add(next);
+        String name = next.terms().name();
+        Customer was = byName.put(name, next);
+        boolean isChanged = was == null || !was.isSetLike(next);
+        if (isChanged) {
+          histories.computeIfAbsent(name, _ -> new ArrayList<>()).add(next);
+        }
+        if (entry.issuedAt != null) {
+          issuedAt.put(name, entry.issuedAt);
+        } else if (next.pushFrom() != null) {
+          // Of a restored record, or an earlier release's, only the time of its first URL is known.
+          issuedAt.merge(name, next.pushFrom().at().getEpochSecond(), Math::max);
+        }
+        if (isChanged || entry.issuedAt != null) {
           // After a loss, another record can have the same place.
           String hash = SignedText.sha256Of(entries.get(place)).substring(0, 16);
-          tags.put(next.terms().name(), "\"%d-%s\"".formatted(place, hash));
+          writes.put(name, place + "-" + hash);
         }
       }
     }
-    return new Records(byName, tags, providers, histories);
+    return new Records(byName, writes, issuedAt, providers, histories);
   }
 }

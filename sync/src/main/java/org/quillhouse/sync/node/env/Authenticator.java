@@ -17,7 +17,12 @@ public interface Authenticator {
     }
   }
 
-  record TurnedDown(String reason) implements Verdict {}
+  /// @param isRetryable whether the token may be good, and this node cannot tell
+  record TurnedDown(String reason, boolean isRetryable) implements Verdict {
+    public TurnedDown(String reason) {
+      this(reason, false);
+    }
+  }
 
   Verdict check(String token);
 
