@@ -7,8 +7,6 @@ const { seconds } = require('./util');
 const IN_FLIGHT_MS = 1000;
 /** How long words that cannot be permitted keep their hold waiting. */
 const HOLD_WAIT_MS = 5000;
-/** A home that was started this long ago may not answer yet. */
-const STARTING_MS = 5000;
 
 /** Whether a sign-off is for a customer with these terms, if just the words for which `isOut` holds have gone out. */
 function isFor(terms, entry, known, isOut, amends = known.mayAmend) {
@@ -16,7 +14,7 @@ function isFor(terms, entry, known, isOut, amends = known.mayAmend) {
   return isBought || (amends(entry) && known.wordsBefore(entry).some(words => isOut(words) && isFor(terms, words, known, isOut, amends)));
 }
 
-function judgeEntitlement({ name: who, terms, listed, pushed, fetched, completeAt }, known, record, check) {
+function judgeEntitlement({ name: who, terms, listed, pushed, fetched, completeAt }, known, check) {
   const mayHave = entry => isFor(terms, entry, known, words => !known.staysIn(words));
   for (const [how, got] of Object.entries({ listed, pushed, served: fetched.filter(({ status }) => status === 200) })) {
     for (const { id, at } of got) {
@@ -28,14 +26,12 @@ function judgeEntitlement({ name: who, terms, listed, pushed, fetched, completeA
       check(19, known.mayHaveEnded(entry, at) && !known.staysIn(entry), () => `${name(entry)} was ${how} to ${who} at ${seconds(at)}, though it was not out`);
     }
   }
-  for (const { id, status, asked, at } of fetched.filter(fetch => ![0, 503].includes(fetch.status))) {
+  for (const { id, status, asked } of fetched.filter(fetch => ![0, 503].includes(fetch.status))) {
     const entry = known.byId.get(id);
     if (!isStop(entry) && known.killOf(entry)?.acknowledged < asked) check(19, status !== 200, () => `${name(entry)} was served to ${who} at ${seconds(asked)}, after its item was killed`);
     if (status === 200) continue;
     if (status === 404) check(32, !listed.some(item => item.id === id && item.at < asked), () => `${name(entry)} had been listed to ${who}, who got 404 for it at ${seconds(asked)}`, 0);
-    // A node that cannot read the records does not know what was bought, and still knows what was killed.
-    const isOnlyKnownKilled = () => status === 410 && !isStop(entry) && known.killOf(entry)?.sent < at && mayHaveLackedTwoHomes(record, asked - STARTING_MS, at);
-    if (!isFor(terms, entry, known, () => true)) check(32, status === 404 || isOnlyKnownKilled(), () => `${name(entry)} is not for ${who}, who got ${status} for it, not 404`);
+    if (!isFor(terms, entry, known, () => true)) check(32, status === 404, () => `${name(entry)} is not for ${who}, who got ${status} for it, not 404`);
   }
 }
 
@@ -73,7 +69,7 @@ function judgeCompleteness({ name: who, terms, listed, pushed, completeAt }, kno
 function judgeDelivery(record, { check }) {
   const known = study(record);
   for (const buyer of record.buyers) {
-    judgeEntitlement(buyer, known, record, check);
+    judgeEntitlement(buyer, known, check);
     judgePushes(buyer, known, check);
     if (buyer.completeAt) judgeCompleteness(buyer, known, record, check);
   }

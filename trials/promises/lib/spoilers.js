@@ -280,7 +280,7 @@ const SPOILERS = [
   [32, 'an unbought item is pushed', /pushed to sports, who has not/, record => { sports(record).pushed.push(unbought(record)); }],
   [32, 'an unbought item is served', /served to sports, who has not/, record => { sports(record).fetched.push({ ...unbought(record), status: 200 }); }],
   [32, 'an unbought item gets 403', /not 404/, record => { sports(record).fetched.push({ ...unbought(record), status: 403 }); }],
-  [32, 'an unbought item gets 410 with no fault', /not 404/, record => { record.faults = record.faults.filter(({ what }) => what === 'start'); sports(record).fetched.push({ ...unbought(record), status: 410 }); }],
+  [32, 'an unbought item gets 410', /not 404/, record => { sports(record).fetched.push({ ...unbought(record), status: 410 }); }],
   [32, 'a listed item gets 404', /had been listed/, record => { const [{ id, at }] = sports(record).listed; sports(record).fetched.push({ id, status: 404, asked: at + 1, at: at + 2 }); }],
   [19, 'killed words are served as HTML', /everything .* after its item was killed/, record => {
     const [{ id }, { acknowledged }] = killed(record);

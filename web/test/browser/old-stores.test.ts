@@ -126,7 +126,7 @@ test("50,000 archivings of f886e63a move into files, and stay in force", {
   await expect.poll(() => readFileSync(fileOf("n3"), "utf8")).toContain("archivings/");
 });
 
-describe.each(["dde8ae29", "a18607f3", "42f9f8a8", "f886e63a"])(
+describe.each(["dde8ae29", "a18607f3", "42f9f8a8", "f886e63a", "b618dde6"])(
   "what %s stored",
   { timeout: 180_000 },
   (release) => {
@@ -138,7 +138,7 @@ describe.each(["dde8ae29", "a18607f3", "42f9f8a8", "f886e63a"])(
       cluster.command("cluster", "recover", "--trust-copy", "n1", "n2", "n3");
 
       await expectEverything(cluster, answers);
-      if (release === "f886e63a") await expectListsAndPurchases(cluster);
+      if (["f886e63a", "b618dde6"].includes(release)) await expectListsAndPurchases(cluster);
       expect((await new Api(answers.revokedToken).send("stories/toll/text")).status).toBe(401);
       const resumed = await new Api(tokenOf(cluster, "customer", "wire")).send(
         `wire?cursor=${answers.cursor}`,
@@ -169,6 +169,8 @@ test.for([
   ["42f9f8a8", "followed"],
   ["f886e63a", "backup"],
   ["f886e63a", "followed"],
+  ["b618dde6", "backup"],
+  ["b618dde6", "followed"],
 ] as const)(
   "what %s stored is restored from its %s",
   { timeout: 180_000 },
@@ -188,10 +190,10 @@ test.for([
   },
 );
 
-test("after the upgrade of a cluster that f886e63a had restored, customers get no words until an admin confirms", {
+test.for(["f886e63a", "b618dde6"])("after the upgrade of a cluster that %s had restored, customers get no words until an admin confirms", {
   timeout: 180_000,
-}, async () => {
-  const cluster = start(unpack("f886e63a").stores.restored);
+}, async (release) => {
+  const cluster = start(unpack(release).stores.restored);
   await cluster.ready();
   cluster.command("cluster", "recover", "--trust-copy", "n1", "n2", "n3");
   const page = JSON.parse(await new Api(tokenOf(cluster, "gazette", "wire")).text("wire"));
@@ -215,6 +217,7 @@ test("after the upgrade of a cluster that f886e63a had restored, customers get n
 test.each([
   ["42f9f8a8-suggestions", 2],
   ["f886e63a", 1],
+  ["b618dde6", 1],
 ])(
   "the suggestions in %s, from a node and from a browser, are accepted with %i cards",
   async (name, cards) => {

@@ -2,12 +2,15 @@ package org.quillhouse.cli.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.http.HttpRequest;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,12 +28,15 @@ import org.quillhouse.cli.common.Prompt;
 import org.quillhouse.node.access.AuditEntry;
 import org.quillhouse.node.access.AuditRoutes;
 import org.quillhouse.node.backup.FollowRoutes;
+import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.node.purge.PurgeRoutes;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Names;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -48,13 +54,16 @@ public final class PurgeCommand implements Callable<Integer> {
   /// A node that does not answer for so long is down, and is not waited for.
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
+  private static final int AUDIT_PAGE_LINES = 5_000;
+
   private static final String OUT_OF_REACH =
       """
       A purge cannot reach:
         - earlier backups, and snapshots or copies of disks and folders. `quillhouse grep` says which backups have the words;
         - the disks of retired nodes, and other copies of this cluster's folder;
         - what customers have received;
-        - laptops that stay offline, or that have unsent edits to the story.\
+        - folders that `export` has written;
+        - laptops that stay offline, or that have unsent edits to the story. A Java laptop keeps its copy until it next opens the story.\
       """;
 
   @Spec CommandSpec spec;
@@ -88,16 +97,19 @@ public final class PurgeCommand implements Callable<Integer> {
           admin.askAny(
               "POST", PurgeRoutes.PLAN, new PurgeRoutes.Subject(story), PurgeRoutes.Plan.class);
       System.err.println(OUT_OF_REACH);
-      List<AuditEntry> audit = List.of();
       if (!plan.isOrdered()) {
         requireAgreement(plan);
-        audit = AuditRoutes.entriesIn(new HistoryReader(admin).read(story));
+        keepAudit(admin);
       }
       records.savePurge(story, plan.origin());
       admin.askAny(
-          "POST", PurgeRoutes.PATH, new PurgeRoutes.Order(story, audit), PurgeRoutes.Plan.class);
-      records.dropEditsOf(story);
+          "POST", PurgeRoutes.PATH, new PurgeRoutes.Subject(story), PurgeRoutes.Plan.class);
+      // An `archive` that was cut short has recorded a text that no backup has, for `grep` to find.
+      for (String closed : plan.closed()) {
+        records.dropEditsOf(closed);
+      }
       Map<String, String> obstacles = awaitCopies(admin);
+      addIdleStores(folder, obstacles);
       if (!obstacles.isEmpty()) {
         throw new SetupException(
             "the purge is in force, and no node gives the words out, but not every copy has confirmed. Run this again once they can:"
@@ -109,6 +121,28 @@ public final class PurgeCommand implements Callable<Integer> {
           "%s is purged on every node%s.%n",
           story, lagOfFollower(admin).isPresent() ? ", and at the follower" : "");
       return 0;
+    }
+  }
+
+  private void keepAudit(AdminClient admin) throws InterruptedException {
+    List<AuditEntry> audit = AuditRoutes.entriesIn(new HistoryReader(admin).read(story));
+    for (List<AuditEntry> page : Lists.partition(audit, AUDIT_PAGE_LINES)) {
+      admin.askAny("POST", PurgeRoutes.AUDIT, new PurgeRoutes.AuditPage(story, page), Map.class);
+    }
+  }
+
+  /// A restore writes whole stores into this folder, and nodes usually run from copies of those.
+  private void addIdleStores(ClusterFolder folder, Map<String, String> obstacles) {
+    for (ClusterFile.Entry node : folder.clusterFile().nodes()) {
+      Path data = Path.of(node.data());
+      if (!obstacles.containsKey(node.name())
+          && DataFolder.isIdle(data)
+          && DataFolder.inspect(data, DiskLayout.storyPrefix(story), Iterator::hasNext)
+              .orElse(false)) {
+        obstacles.put(
+            data.toString(),
+            "this has the story, and %s does not run from it. Delete it".formatted(node.name()));
+      }
     }
   }
 

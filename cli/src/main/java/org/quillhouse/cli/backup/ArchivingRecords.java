@@ -58,7 +58,7 @@ public record ArchivingRecords(BackupOrigin cluster) {
     return origins;
   }
 
-  /// Takes a purged successor's first edits out of its record.
+  /// Takes a closed successor's first edits out of its record.
   public void dropEditsOf(String story) throws IOException {
     Path record = folder().resolve(story + SUFFIX);
     if (Files.exists(record)) {

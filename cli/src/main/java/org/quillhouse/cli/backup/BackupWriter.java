@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -88,6 +89,16 @@ final class BackupWriter implements AutoCloseable {
 
   synchronized void addOrders(Map<String, GossipMap.Entry> more) {
     more.forEach((key, entry) -> orders.merge(key, entry, GossipMap::later));
+  }
+
+  /// Takes back the purges in these lines of stories, which a later part is to have.
+  synchronized void leaveOutPurgesIn(Set<String> origins) {
+    Purges.originsIn(orders)
+        .forEach((story, origin) -> {
+          if (origins.contains(origin)) {
+            orders.keySet().removeAll(Purges.order(story, origin).keySet());
+          }
+        });
   }
 
   synchronized boolean isEmpty() {

@@ -177,12 +177,11 @@ final class EarlierClusters {
     var keys = new LinkedHashSet<ReceiptKey>();
     if (given.stream().anyMatch(it -> issuers.contains(it.issuer()))) {
       keys.addAll(given);
-      // No file of keys has that of a cluster which was lost before its first backup.
-      found.forEach(it -> keys.addAll(it.secret().receiptKeys()));
     } else if (!given.isEmpty()) {
       warn.accept("The receipt keys are another cluster's, and were left out.");
     }
-    named.forEach(it -> keys.addAll(it.secret().receiptKeys()));
+    // No file of keys has that of a cluster which was lost before its first backup.
+    found.forEach(it -> keys.addAll(it.secret().receiptKeys()));
     if (keys.stream()
         .noneMatch(key -> origin.map(it -> it.issuer() == key.issuer()).orElse(true))) {
       warn.accept(

@@ -89,6 +89,8 @@ final class FollowerRounds implements AutoCloseable {
                     || changes.mayBeIn(outcome.gaps().keySet(), it.successor()))
             .map(ArchivedStories.Succession::origin)
             .collect(Collectors.toSet());
+    // Nor may the folder erase the only text that it has.
+    writer.leaveOutPurgesIn(lateLines);
     writer.finish(
         outcome.archived().stream()
             .filter(it -> !held.has(it) && !lateLines.contains(it.origin()))

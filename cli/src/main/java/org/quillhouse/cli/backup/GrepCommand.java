@@ -20,7 +20,10 @@ import tools.jackson.core.JacksonException;
 public final class GrepCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Parameters(index = "0", paramLabel = "WORDS", description = "In any case, and with any spacing.")
+  @Parameters(
+      index = "0",
+      paramLabel = "WORDS",
+      description = "In any case and spacing, and with any accents and endings.")
   String words;
 
   @Parameters(

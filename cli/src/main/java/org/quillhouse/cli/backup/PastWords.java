@@ -1,28 +1,28 @@
 package org.quillhouse.cli.backup;
 
-import java.text.Normalizer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.search.index.Phrase;
 import org.quillhouse.node.signoff.Erasure;
 import org.quillhouse.node.signoff.feed.SignedTextStore;
 import org.quillhouse.node.signoff.feed.VolumeName;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.text.Replica;
@@ -36,8 +36,8 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/// Finds some words in all that a story has ever held. Case does not count, and any white space
-/// matches any other.
+/// Finds some words in all that a story has ever held. It takes them as a [Phrase], so it finds
+/// every spelling that a search does.
 ///
 /// A text is replayed, and looked at around each key. So words are found though they were typed out
 /// of order, corrected, split or deleted. Stamps order different people's edits only to within ten
@@ -46,28 +46,18 @@ final class PastWords {
   /// How many times the words' length a match may take, with its white space.
   private static final int REACH = 4;
 
-  private final Pattern pattern;
+  /// And this many characters more, for endings and marks.
+  private static final int MORE_REACH = 32;
+
+  private final Phrase phrase;
   private final int reach;
 
-  /// Matches each character that a match can have.
-  private final Pattern letter;
+  /// All that the story which is being read has ever had.
+  private Set<String> languages = Set.of();
 
   PastWords(String words) {
-    pattern =
-        Pattern.compile(
-            Stream.of(folded(words).strip().split("(?U)\\s+", -1))
-                .map(Pattern::quote)
-                .collect(Collectors.joining("\\s+")),
-            Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CHARACTER_CLASS);
-    letter =
-        Pattern.compile(
-            "\\s|\\p{M}|"
-                + (folded(words) + Normalizer.normalize(words, Normalizer.Form.NFD))
-                    .codePoints()
-                    .mapToObj(it -> Pattern.quote(Character.toString(it)))
-                    .collect(Collectors.joining("|")),
-            pattern.flags());
-    reach = REACH * words.length();
+    phrase = new Phrase(words);
+    reach = REACH * words.length() + MORE_REACH;
   }
 
   /// The stories that have to be purged so that this entry no longer has the words.
@@ -76,6 +66,7 @@ final class PastWords {
   Set<String> storiesIn(BackupEntry entry) {
     String story = entry.story();
     List<Edit> edits = entry.edits().toList();
+    languages = languagesIn(edits);
     if (!Names.isInternal(story)) {
       return edits.stream().anyMatch(this::isBesideTheText) || wasInText(edits)
           ? Set.of(story)
@@ -168,17 +159,26 @@ final class PastWords {
       return true;
     }
     // Keys that followed each other are one edit, and each stood beside `after` for a moment.
-    return letter.matcher(after).lookingAt()
+    return !after.isEmpty()
+        && phrase.mayHave(after.codePointAt(0))
         && IntStream.range(before.length() - typed.length() + 1, before.length())
-            .anyMatch(to -> isIn(before.substring(Math.max(0, to - reach), to) + after));
+            .anyMatch(
+                to -> phrase.isSpelledOutIn(before.substring(Math.max(0, to - reach), to) + after));
   }
 
   private boolean isIn(String text) {
-    return pattern.matcher(folded(text)).find();
+    return phrase.isIn(text, languages);
   }
 
-  private static String folded(String text) {
-    return Normalizer.normalize(text, Normalizer.Form.NFC);
+  /// A signed text does not say which language it is in, but the story that it came from does.
+  private static Set<String> languagesIn(List<Edit> edits) {
+    var tags = new HashSet<>(Set.of(""));
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.Field field && field.name().equals(DeskFields.LANGUAGE)) {
+        tags.add(field.value());
+      }
+    }
+    return tags;
   }
 
   /// Applies each author's edits in their order, and deletes one character at a time.

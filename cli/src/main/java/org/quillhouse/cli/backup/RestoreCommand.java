@@ -173,6 +173,8 @@ public final class RestoreCommand implements Runnable {
         throw e;
       }
 
+      List<String> closed =
+          archivings.forgetClosedIn(Set.copyOf(Purges.originsIn(purges).values()));
       Set<String> damaged =
           load(backup, found.stories(), configOf(nodes.getFirst()), secret.checksumKey());
       folder.continueCluster(earlier.firstClusterId().orElse(folder.firstClusterId()), secret);
@@ -182,10 +184,13 @@ public final class RestoreCommand implements Runnable {
             "Repeated any later archivings of the cluster in %s. Repeat any that were run from another copy of that folder.%n",
             records.cluster().folder());
       }
+      var ownRecords = new ArchivingRecords(BackupOrigin.of(folder));
       for (Map.Entry<String, String> purge : Purges.originsIn(purges).entrySet()) {
-        var records = new ArchivingRecords(BackupOrigin.of(folder));
-        records.savePurge(purge.getKey(), purge.getValue());
-        records.dropEditsOf(purge.getKey());
+        ownRecords.savePurge(purge.getKey(), purge.getValue());
+        ownRecords.dropEditsOf(purge.getKey());
+      }
+      for (String story : closed) {
+        ownRecords.dropEditsOf(story);
       }
       earlier.copyLaterCustomersTo(folder);
       earlier.leadTo(folder);
@@ -229,10 +234,24 @@ public final class RestoreCommand implements Runnable {
             "the nodes can start, but answer 503 for what is damaged in the backup: %s. `cluster recover` gives that up, so that laptops can return it"
                 .formatted(String.join(", ", damaged)));
       }
+      requireSuccessors();
     } catch (IOException | MalformedException e) {
       throw new SetupException("cannot restore " + path, e);
     } finally {
       disks.values().forEach(BulkLoader::close);
+    }
+  }
+
+  /// A purge is repeated in any case, since the words must not come back.
+  private void requireSuccessors() {
+    List<String> bereft =
+        Purges.originsIn(purges).keySet().stream()
+            .filter(it -> !archivings.isCarriedOn(it))
+            .toList();
+    if (!bereft.isEmpty()) {
+      throw new SetupException(
+          "the nodes can start, but lack the stories that carried on these purged ones: %s. To get them, restore a later backup, or give as --old-dir the folder from which `archive` was run"
+              .formatted(String.join(", ", bereft)));
     }
   }
 

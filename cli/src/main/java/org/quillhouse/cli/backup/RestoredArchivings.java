@@ -3,6 +3,7 @@ package org.quillhouse.cli.backup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.quillhouse.text.edit.Author;
 final class RestoredArchivings {
   private final Map<String, GossipMap.Entry> orders = new HashMap<>();
   private final List<Succession> successions = new ArrayList<>();
+  private final Map<String, GossipMap.Entry> nextByStory = new HashMap<>();
   private final Set<String> stories = new HashSet<>();
   private final Map<String, Path> recordsBySuccessor = new TreeMap<>();
   private final Set<String> completed = new HashSet<>();
@@ -30,6 +32,10 @@ final class RestoredArchivings {
   void add(Succession succession) {
     succession.asOrder().forEach((key, entry) -> orders.merge(key, entry, GossipMap::later));
     successions.add(succession);
+    if (!succession.isReplaced()) {
+      var next = new GossipMap.Entry(succession.epochSeconds(), succession.successor());
+      nextByStory.merge(succession.story(), next, GossipMap::later);
+    }
     stories.addAll(List.of(succession.story(), succession.successor()));
   }
 
@@ -37,6 +43,33 @@ final class RestoredArchivings {
     for (Path file : records.files()) {
       read(file, this::add, it -> recordsBySuccessor.put(it.story(), file));
     }
+  }
+
+  /// Gives up the recorded text of every successor that is closed, in a line that has a purge. No
+  /// backup need ever have had that text, so `grep` cannot have vouched for it.
+  ///
+  /// @return those successors
+  List<String> forgetClosedIn(Collection<String> purgedLines) {
+    List<String> closed =
+        successions.stream()
+            .filter(it -> purgedLines.contains(it.origin()))
+            .filter(it -> !isLatest(it))
+            .map(Succession::successor)
+            .distinct()
+            .toList();
+    closed.forEach(recordsBySuccessor::remove);
+    return closed;
+  }
+
+  /// Whether its successor is the story of its line that people now write in.
+  private boolean isLatest(Succession succession) {
+    var passed = new HashSet<String>();
+    String last = succession.origin();
+    while (passed.add(last) && nextByStory.containsKey(last)) {
+      last = nextByStory.get(last).value();
+    }
+    // A line whose first archiving is unknown has no known end, and all of it is kept.
+    return last.equals(succession.successor()) || !nextByStory.containsKey(succession.origin());
   }
 
   Map<String, GossipMap.Entry> orders() {
@@ -55,6 +88,13 @@ final class RestoredArchivings {
   boolean has(Succession order) {
     return names(order.successor())
         && successions.stream().anyMatch(it -> it.story().equals(order.story()));
+  }
+
+  /// Whether some archiving closes this story, and so names one that has its text.
+  boolean isCarriedOn(String story) {
+    return successions.stream()
+        .anyMatch(
+            it -> it.story().equals(story) || (it.successor().equals(story) && !isLatest(it)));
   }
 
   /// Whether an archiving names this story. Only then can a backup have it twice.

@@ -111,7 +111,7 @@ final class Webhooks {
       if (outcome instanceof Outcome.Failed
           && server != null
           && server.getRemoteAddress() instanceof InetSocketAddress it) {
-        addresses.noteFailure(it.getHostString(), it.getAddress());
+        addresses.noteFailure(request.getAuthority().getHostName(), it.getAddress());
       }
       return outcome;
     } finally {

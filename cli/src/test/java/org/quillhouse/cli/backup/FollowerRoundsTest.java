@@ -16,7 +16,10 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.archive.Purges;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.net.peer.GossipMap;
@@ -37,10 +40,11 @@ final class FollowerRoundsTest {
     final CountDownLatch line = new CountDownLatch(1);
     volatile List<Integer> moving = List.of();
     volatile List<Succession> archived = List.of();
+    volatile Map<String, GossipMap.Entry> orders = Map.of();
 
     @Override
     public Optional<Map<String, GossipMap.Entry>> orders() {
-      return Optional.of(Map.of());
+      return Optional.of(orders);
     }
 
     @Override
@@ -144,6 +148,28 @@ final class FollowerRoundsTest {
     catchUp();
     assertThat(restoredArchivings().names("old")).isTrue();
     assertThat(restoredArchivings().unfinished()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoryIsPurgedOnlyOnceItsSuccessorHasCome(boolean isShardMoving) throws Exception {
+    desk.changed.add("old");
+    rounds.next();
+    String successor = isShardMoving ? "moving" : "large";
+    desk.changed.addAll(isShardMoving ? List.of() : List.of(successor));
+    desk.moving = isShardMoving ? List.of(1) : List.of();
+    desk.archived = List.of(new Succession("old", successor, "old", 7, "old", false));
+    desk.orders = Purges.order("old", "old");
+
+    rounds.next();
+    folder.carryOutPurges();
+    assertThat(restoredStories()).containsExactly("old");
+
+    desk.moving = List.of();
+    desk.changed.add(successor);
+    catchUp();
+    folder.carryOutPurges();
+    assertThat(restoredStories()).containsExactly(successor);
   }
 
   @Test

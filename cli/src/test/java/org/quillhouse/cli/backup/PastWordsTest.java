@@ -77,6 +77,40 @@ final class PastWordsTest {
     assertThat(isFound("Adams Zoë")).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "de|Anna Weiß|ANNA WEISS",
+        "de|ANNA WEISS|Anna Weiß",
+        "de|Anna Weiss|ANNA WEI\u1e9e",
+        "en|Jose Munoz|José Muñoz",
+        "en|Søren Łukasz|SOREN LUKASZ",
+        "en|Jane Doe|Ja\u00adne \u200eDoe",
+        "en|Jane Doe|Jane-Doe's",
+        "en|Jane Doe|\uff2a\uff41\uff4e\uff45\u3000\uff24\uff4f\uff45",
+        "en|Griffin|Gri\ufb03n",
+        "en|JD Smith|J.D. Smith",
+        "en|O'Brien|O’Brien",
+        "en|1200 Main|1,200 Main",
+        "de|1200 Euro|1.200 Euro",
+        "tr|Işık İnce|IŞIK İNCE",
+        "el|Οδυσσέας|ΟΔΥΣΣΕΑΣ",
+        "cs|Jana Nováková|Janě Novákové",
+        "ru|Анна Иванова|Анне Ивановой",
+        "he|שרה|שָׂרָה",
+        "ar|محمد|مُحَمَّد"
+      },
+      quoteCharacter = '`')
+  void itFindsEverySpellingThatASearchDoes(String language, String asked, String written) {
+    story.setField(ANA, "language", language, 0);
+    story.insert(ANA, 0, "(" + written + ")", 0);
+    story.delete(ANA, 0, story.length(), 1);
+
+    assertThat(isFound(asked)).isTrue();
+    assertThat(isFound("Peter " + asked)).isFalse();
+  }
+
   private boolean isFound(String words) {
     return !new PastWords(words)
         .storiesIn(new BackupEntry("story", BackupEntry.batchesOf(story.history())))

@@ -1,7 +1,6 @@
 package org.quillhouse.node.purge;
 
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.access.AuditEntry;
 import org.quillhouse.node.access.AuditRoutes;
 import org.quillhouse.node.archive.ArchivedStories;
+import org.quillhouse.node.archive.ArchivingSnapshot;
 import org.quillhouse.node.archive.Purges;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
@@ -20,6 +20,7 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.orders.AdminWriteQuorum;
 import org.quillhouse.node.signoff.SignOffRoutes;
 import org.quillhouse.sync.Names;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.access.UserAction;
 
 /// What `quillhouse purge` and the follower ask of a node.
@@ -34,7 +35,7 @@ public record PurgeRoutes(
     Supplier<String> keptStores,
     InstantSource clock)
     implements Feature {
-  /// Takes an [Order], and gives its [Plan].
+  /// Takes a [Subject], and gives its [Plan].
   public static final String PATH = "/api/purge";
 
   /// Takes a [Subject], and gives the [Plan] or the reason against it. It changes nothing.
@@ -46,16 +47,20 @@ public record PurgeRoutes(
   /// Takes a [Subject] whose words the follower's folder no longer has.
   public static final String FOLLOWED = PATH + "/followed";
 
+  /// Takes an [AuditPage] of a story that is about to be purged.
+  public static final String AUDIT = PATH + "/audit";
+
   private static final int MOST_NAMED = 10;
 
   public record Subject(String story) {}
 
-  /// @param audit the lines of the story's audit that come from its edits
-  public record Order(String story, List<AuditEntry> audit) {}
+  /// @param audit some of the lines of the story's audit that come from its edits
+  public record AuditPage(String story, List<AuditEntry> audit) {}
 
   /// @param origin the first story of its line
   /// @param successor the story that people now write in
-  public record Plan(String origin, String successor, boolean isOrdered) {}
+  /// @param closed the line's other stories
+  public record Plan(String origin, String successor, List<String> closed, boolean isOrdered) {}
 
   /// @param obstacle what this node still has to do or needs, or nothing once its files are clean
   public record Progress(String obstacle, boolean isErasing, boolean isFollowed) {}
@@ -64,6 +69,7 @@ public record PurgeRoutes(
   public List<Route> routes() {
     return List.of(
         Route.post(PATH, UserAction.ADMINISTER, this::purge),
+        Route.post(AUDIT, UserAction.ADMINISTER, this::keepAudit),
         Route.query(PLAN, UserAction.ADMINISTER, it -> ApiResponse.json(planFor(subjectOf(it)))),
         Route.query(
             PROGRESS, UserAction.ADMINISTER, it -> ApiResponse.json(progressOf(subjectOf(it)))),
@@ -71,27 +77,39 @@ public record PurgeRoutes(
   }
 
   private ApiResponse purge(ApiRequest request) throws InterruptedException, CoreBusyException {
-    Order order = request.json(Order.class);
-    String story = checked(order.story());
-    if (order.audit() == null || !order.audit().stream().allMatch(PurgeRoutes::isWhole)) {
-      throw HttpProblem.badRequest("`audit` is a list of whole lines.");
-    }
+    String story = subjectOf(request);
     Plan plan = planFor(story);
     if (!plan.isOrdered()) {
-      var audit = new ArrayList<>(order.audit());
-      audit.add(new AuditEntry(clock.instant(), request.user(), "purge", ""));
-      AuditRoutes.keep(statements, story, audit);
+      var line = new AuditEntry(clock.instant(), request.user(), "purge", "");
+      AuditRoutes.keep(statements, story, List.of(line));
     }
     quorum.spreadInReach(Purges.order(story, plan.origin()));
     return ApiResponse.json(plan);
+  }
+
+  private ApiResponse keepAudit(ApiRequest request) throws InterruptedException, CoreBusyException {
+    AuditPage page = request.json(AuditPage.class);
+    String story = checked(page.story());
+    if (page.audit() == null || !page.audit().stream().allMatch(PurgeRoutes::isWhole)) {
+      throw HttpProblem.badRequest("`audit` is a list of whole lines.");
+    }
+    planFor(story);
+    AuditRoutes.keep(statements, story, page.audit());
+    return ApiResponse.json(Map.of());
   }
 
   /// Nobody can sign an archived story's words, so what this finds stays true.
   private Plan planFor(String story) throws InterruptedException, CoreBusyException {
     // Each node confirms an order with all the orders that it has.
     quorum.spreadInReach(Map.of());
-    var plan =
-        new Plan(archived.originOf(story), archived.latestOf(story), archived.isPurged(story));
+    ArchivingSnapshot now = archived.snapshot();
+    String origin = now.originOf(story);
+    List<String> closed =
+        now.around(Shards.positionOf(story)).stream()
+            .filter(it -> it.origin().equals(origin))
+            .map(ArchivedStories.Succession::story)
+            .toList();
+    var plan = new Plan(origin, now.latestOf(story), closed, archived.isPurged(story));
     if (plan.isOrdered()) {
       return plan;
     }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.Spliterators;
 import java.util.TreeSet;
@@ -151,8 +152,24 @@ public final class PurgeSweeper {
     for (byte[] prefix : DiskLayout.asidePrefixes()) {
       erase(prefix);
     }
+    awaitRoom();
     index.purge(due);
-    disk.dropWhatIsGone();
+    while (!disk.dropWhatIsGone()) {
+      Thread.sleep(RETRY_TIME);
+      awaitRoom();
+    }
+  }
+
+  /// Meanwhile the node serves as usual, and gives none of the words out.
+  private void awaitRoom() throws InterruptedException {
+    for (Optional<String> lack; (lack = disk.lackOfRoomToRewrite()).isPresent(); ) {
+      if (trouble.isEmpty()) {
+        LOG.warn("A purge waits for room, since {}", lack.get());
+      }
+      trouble = lack.get();
+      Thread.sleep(RETRY_TIME);
+    }
+    trouble = "";
   }
 
   private List<String> affectedAmong(Iterator<Disk.Entry> digests) {

@@ -140,6 +140,10 @@ public final class SearchService implements Feature {
         "index_changes",
         "Changed stories that the search index tracks",
         () -> changes.all().size());
+    meters.add(
+        "index_left_out",
+        "Stories that cannot be indexed. The log names them.",
+        () -> indexer.leftOut().size());
     meters.add("searches", "Lists and searches being gathered", routes.lists()::underWay);
     meters.add("index_questions", "Waiting for this node's index", localSearch::waiting);
   }

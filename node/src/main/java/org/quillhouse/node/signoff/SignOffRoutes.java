@@ -403,15 +403,11 @@ public final class SignOffRoutes implements Feature {
     switch (readership.read().shareOf(signOff.id(), signOffs)) {
       case GIVEN -> {}
       case LEFT_OUT -> throw CustomerAccess.notFound();
-      case DELAYED -> {
-        // Killed words get 410, whatever the records say.
-        if (!signOff.kind().hasWords() || !signOffs.isKilled(signOff.id())) {
+      case DELAYED ->
           throw HttpProblem.notNow(
               customers.loss().awaitsAdmin()
                   ? "After a restore or a rebuild, words wait until an admin has confirmed the wire."
                   : "The customers' records are out of reach.");
-        }
-      }
     }
   }
 }

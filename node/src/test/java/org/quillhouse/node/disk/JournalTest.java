@@ -211,7 +211,7 @@ final class JournalTest {
       store.commit(List.of(new Disk.Delete(key)));
       assertThat(bytesIn(dir)).contains("Smith", "Jones");
 
-      store.dropWhatIsGone();
+      assertThat(store.dropWhatIsGone(() -> true)).isTrue();
 
       assertThat(bytesIn(dir)).contains("Brown").doesNotContain("Smith", "Jones");
     }

@@ -62,9 +62,11 @@ final class ConfirmTest {
         String kill = eve.sign("libel", "kill", libel);
         String correction = eve.sign("toll", "correction", toll);
         eventually(() -> assertThat(herald.ids()).containsExactly(kill));
-        assertThat(statusOfText(plain, "libel", libel)).isEqualTo(410);
+        assertThat(statusOfText(plain, "libel", libel)).as("it may be unbought").isEqualTo(503);
         assertThat(statusOfText(plain, "toll", correction)).isEqualTo(503);
         assertThat(fresh.confirm()).contains("Customers get words again.");
+
+        assertThat(statusOfText(plain, "libel", libel)).isEqualTo(410);
 
         String hold = correction + "-hold";
         eventually(() -> assertThat(herald.ids()).containsExactlyInAnyOrder(kill, hold));

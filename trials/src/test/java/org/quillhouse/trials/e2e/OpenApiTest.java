@@ -132,7 +132,12 @@ class OpenApiTest {
     call("get /api/backup/orders", "", 200);
     call("get /api/cluster/keys", "", 200);
     call("post /api/purge/plan", Map.of("story", "verdict"), 409);
-    call("post /api/purge", Map.of("story", "verdict", "audit", List.of()), 409);
+    call("post /api/purge/audit", Map.of("story", "verdict", "audit", List.of()), 409);
+    call("post /api/purge", Map.of("story", "verdict"), 409);
+    call(
+        "post /api/cluster/keys",
+        Map.of("signing", "0123abcd", "dropped", List.of(), "mustBindAll", false),
+        403);
     call("post /api/purge/progress", Map.of("story", "verdict"), 200);
     call("post /api/purge/followed", Map.of("story", "verdict"), 409);
     call("post /api/backup/lag", Map.of("expected", false), 200);

@@ -12,11 +12,19 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.cli.backup.ArchivingRecords;
+import org.quillhouse.cli.backup.BackupOrigin;
 import org.quillhouse.laptop.Story;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.disk.FileTrees;
+import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.format.Style;
@@ -180,6 +188,90 @@ final class PurgeTest {
       assertThat(StoredWords.in(site.dir().resolve("archivings"))).isEmpty();
 
       assertThatARestoreRepeatsThePurge(earlier);
+    }
+  }
+
+  @Test
+  void aNameThatOnlyAnAbandonedArchivingRecordedDoesNotComeBack() throws IOException {
+    Path backup = dir.resolve("clean.backup");
+    try (var site = LostSiteTest.small().start()) {
+      var eve = new ApiUser(site, site.node("n1"), site.token("eve", "editor"));
+      eve.json("PUT", "/stories/ban/text", "A child gave evidence.");
+      String successor = ApiUser.command(site, "archive", "ban").strip();
+      // What a command has left that was stopped just before it wrote to the cluster.
+      String abandoned = "ban.1";
+      var records = new ArchivingRecords(BackupOrigin.of(new ClusterFolder(site.dir())));
+      var order = new Succession("ban", abandoned, "ban", 1, "ban", false);
+      Edit words = new Replica().insert(new Author("(archive)", 1), 0, NAME + "Body", 0);
+      records.save(abandoned, List.of(order), List.of(words));
+      purge(site, "--yes").orThrow();
+      ApiUser.command(site, "backup", backup.toString());
+      site.kill(site.nodes());
+
+      try (var restored = LostSiteTest.small().init()) {
+        restored.restore(backup).orThrow();
+
+        assertThat(StoredWords.in(restored.dir().resolve("archivings"))).isEmpty();
+        for (Node node : restored.nodes()) {
+          assertThat(StoredWords.in(node.data())).as(node.name()).isEmpty();
+          assertThat(restored.inspect(node, successor)).contains("A child gave evidence.");
+        }
+      }
+    }
+  }
+
+  @Test
+  void aPurgeWaitsForACorrectionAndNamesAnIdleStoreInItsOwnFolder() throws IOException {
+    try (var site = LostSiteTest.small().start()) {
+      Node n1 = site.node("n1");
+      var eve = new ApiUser(site, n1, site.token("eve", "editor"));
+      eve.json("PUT", "/stories/ban/text", "A child gave evidence.");
+      String release = eve.sign("ban", "release", null);
+      String successor = ApiUser.command(site, "archive", "ban").strip();
+      String update = eve.sign(successor, "update", release);
+      assertThat(purge(site, "--yes").stderr()).contains("still stand", release);
+      eve.sign(successor, "correction", update);
+
+      // As after a restore, the folder lists a store from which its node does not run.
+      Path idle = dir.resolve("idle");
+      site.kill(n1);
+      site.copyData(n1, idle);
+      site.start(n1);
+      site.awaitReady();
+      var folder = new ClusterFolder(site.dir());
+      var nodes = new ArrayList<>(folder.clusterFile().nodes());
+      ClusterFile.Entry first = nodes.getFirst();
+      nodes.set(
+          0,
+          new ClusterFile.Entry(
+              first.name(), first.rack(), first.url(), first.config(), idle.toString()));
+      folder.write(new ClusterFile(nodes, folder.clusterFile().ca()));
+
+      assertThat(purge(site, "--yes").stderr()).contains(idle + ": this has the story");
+      FileTrees.empty(idle);
+      assertThat(purge(site).orThrow()).contains("ban is purged on every node");
+    }
+  }
+
+  @Test
+  void anAuditOfAnyLengthIsKept() {
+    int lines = 26_000;
+    try (var site = LostSiteTest.small().start();
+        var desk = new SignOffFixture(site, dir.resolve("laptops"))) {
+      var offline = new Replica();
+      Story ban = desk.laptop.open("ban").join();
+      ban.take(
+          IntStream.range(0, lines)
+              .<Edit>mapToObj(it -> offline.insert(new Author("eve", 7), it, "x", 700L * it))
+              .toList());
+      SignOffFixture.awaitSaved(ban);
+      var root = new ApiUser(site, site.node("n1"), site.token("root", "admin"));
+      List<String> audit = changesIn(root);
+      ApiUser.command(site, "archive", "ban");
+
+      purge(site, "--yes").orThrow();
+
+      assertThat(changesIn(root)).hasSizeGreaterThanOrEqualTo(lines).isEqualTo(audit);
     }
   }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -98,7 +99,11 @@ class SecondRestoreTest {
                       backup(), "--receipt-keys=" + keys, "--rehearsal=" + dir.resolve("second"))
                   .stderr())
           .as("what restore says of the keys")
-          .contains("another cluster's", "only their own user's edits");
+          .contains("another cluster's");
+      assertThat(new ClusterFolder(third.dir()).secret().receiptKeys())
+          .as("the keys of the folder that was found, and no others")
+          .doesNotContain(ReceiptKey.seeded(1, 1))
+          .containsAll(new ClusterFolder(dir.resolve("first")).secret().receiptKeys());
     }
   }
 

@@ -12,6 +12,7 @@ import org.quillhouse.node.config.Json;
 import org.quillhouse.node.search.index.Addressee.Reason;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.StoryState;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -27,6 +28,9 @@ final class Addressees {
 
   private static final int MAX_COMMENTS = 10_000;
   private static final int MAX_USERS = 10_000;
+
+  /// An id is two numbers and a user's name. What is longer names no comment, and is not kept.
+  private static final int MAX_ID_CHARS = 64 + Author.MAX_USER_BYTES;
 
   /// Of possible names, in all of a story. A mention gives about twenty.
   private static final int MAX_MENTIONS = 200_000;
@@ -122,6 +126,9 @@ final class Addressees {
   private void addComment(Edit.Annotation annotation, JsonNode json) {
     String id = StoryState.idOf(annotation);
     String threadId = textOf(json, "thread", id);
+    if (Math.max(threadId.length(), textOf(json, "wording", "").length()) > MAX_ID_CHARS) {
+      return;
+    }
     boolean isKnown = threads.containsKey(threadId);
     Conversation thread = threads.computeIfAbsent(threadId, Conversation::new);
     String kind = textOf(json, "comment", "");

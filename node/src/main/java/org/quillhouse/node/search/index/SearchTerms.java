@@ -76,7 +76,12 @@ final class SearchTerms {
   /// A range of a text's chars.
   record Stretch(int from, int to) {}
 
-  private record Word(String exact, String stem, int from, int to) {}
+  record Word(String exact, String stem, int from, int to) {
+    /// As [#phraseOf] has it, outside quotation marks.
+    boolean finds(Word written) {
+      return exact.equals(written.exact) || stem.equals(written.exact) || stem.equals(written.stem);
+    }
+  }
 
   private SearchTerms() {}
 
@@ -125,9 +130,7 @@ final class SearchTerms {
           inAny.add(phraseOf(words, field, isExact), Occur.SHOULD);
         }
         if (LONG_FIGURE.matcher(part.group(2)).matches() && !field.equals(fieldFor(""))) {
-          // Most other languages set thousands apart by a full stop or a space.
-          for (String separator : List.of(".", " ")) {
-            String grouped = part.group(2).replaceAll("(?<=.)(?=(...)+$)", separator);
+          for (String grouped : spellingsOf(part.group(2)).subList(1, 3)) {
             inAny.add(phraseOf(wordsIn(grouped, field), field, true), Occur.SHOULD);
           }
         }
@@ -140,6 +143,16 @@ final class SearchTerms {
       }
     }
     return all.build();
+  }
+
+  /// As typed, and with its thousands set apart by full stops and by spaces, as most languages do.
+  static List<String> spellingsOf(String typed) {
+    return Stream.of("", ".", " ")
+        .map(separator ->
+            LONG_FIGURE
+                .matcher(typed)
+                .replaceAll(it -> it.group().replaceAll("(?<=.)(?=(...)+$)", separator)))
+        .toList();
   }
 
   /// Unquoted words are phrases too: "U.S.-led" is several, and so is any word of Chinese.
@@ -252,7 +265,7 @@ final class SearchTerms {
         text, fieldFor(tag), it -> exact.contains(it.exact()) || stems.contains(it.stem()));
   }
 
-  private static List<Word> wordsIn(String text, String field) throws IOException {
+  static List<Word> wordsIn(String text, String field) throws IOException {
     return wordsIn(text, field, _ -> true);
   }
 

@@ -93,7 +93,7 @@ final class StemFilter extends TokenFilter {
     return Normalizer.normalize(written.word, Normalizer.Form.NFC).replaceAll("\\p{Cf}", "");
   }
 
-  private static String folded(String stem) {
+  static String folded(String stem) {
     char[] letters = CaseAndAccentFilter.fold(stem).toCharArray();
     var plain = new char[4 * letters.length];
     return new String(

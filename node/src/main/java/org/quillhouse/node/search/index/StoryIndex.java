@@ -274,7 +274,8 @@ public final class StoryIndex implements Closeable {
     document.add(new NumericDocValuesField(SHARD, shards.of(story.id())));
     document.add(new SortedDocValuesField(SORTED_ID, new BytesRef(story.id())));
     document.add(
-        new SortedDocValuesField(DESK, new BytesRef(DeskFields.folded(summary.routing().desk()))));
+        new SortedDocValuesField(
+            DESK, new BytesRef(asTerm(DeskFields.folded(summary.routing().desk())))));
     document.add(new NumericDocValuesField(ID_DIGEST, StoryCount.digestOf(story.id())));
     for (ListOrder order : ListOrder.values()) {
       document.add(new LongField(order.name(), order.positionOf(summary).rank(), Field.Store.NO));
@@ -284,7 +285,7 @@ public final class StoryIndex implements Closeable {
             Labels.ofReaders(story.access()),
             story.addressees().stream().flatMap(Labels::of).toList())
         .flatMap(Collection::stream)
-        .forEach(label -> document.add(new StringField(LABEL, label, Field.Store.NO)));
+        .forEach(label -> document.add(new StringField(LABEL, asTerm(label), Field.Store.NO)));
     document.add(new StoredField(ROUTING, Json.MAPPER.writeValueAsString(summary.routing())));
     story.access().standing().forEach(it -> document.add(new StoredField(ACCESS, it.statement())));
     if (!story.access().standing().isEmpty()) {
@@ -297,9 +298,9 @@ public final class StoryIndex implements Closeable {
     document.add(new LongField(CHANGED, summary.changedAtMillis(), Field.Store.YES));
     story.writers().stream()
         .flatMap(Labels::ofWriter)
-        .forEach(user -> document.add(new StringField(WRITER, user, Field.Store.NO)));
+        .forEach(user -> document.add(new StringField(WRITER, asTerm(user), Field.Store.NO)));
     document.add(new StringField(STATE, summary.state().name(), Field.Store.YES));
-    document.add(new StringField(URGENCY, summary.urgency(), Field.Store.NO));
+    document.add(new StringField(URGENCY, asTerm(summary.urgency()), Field.Store.NO));
     Stream.of(
             summary.id(),
             summary.slug(),
@@ -338,6 +339,12 @@ public final class StoryIndex implements Closeable {
         writer.addDocument(part);
       }
     }
+  }
+
+  /// Lucene refuses a whole document for one term that is too long, and laptops write what these
+  /// are made of. No name that can be asked for is so long.
+  private static String asTerm(String written) {
+    return SearchTerms.beginning(written, IndexWriter.MAX_TERM_LENGTH / 3);
   }
 
   private static Document documentOf(String story) {

@@ -306,12 +306,23 @@ public final class SignOffs {
   public List<String> itemsStandingOn(Predicate<SignOffRecord> isSuch) {
     return items.values().stream()
         .filter(item -> !item.isKilled())
-        .flatMap(item -> Stream.concat(item.lastWordsOut().stream(), item.lastWords().stream()))
+        .flatMap(item -> Stream.concat(uncorrectedWordsOut(item), item.lastWords().stream()))
         .map(Taken::signOff)
         .filter(isSuch)
         .map(SignOffRecord::uri)
         .distinct()
         .toList();
+  }
+
+  /// An update reaches only those who buy it, so the words before it may still be in use.
+  private Stream<Taken> uncorrectedWordsOut(ItemHistory item) {
+    int correctedAt =
+        item.all().stream()
+            .filter(it -> it.kind().hasWords() && item.fateOf(it) == Fate.OUT && amends(it.id()))
+            .mapToInt(Taken::revision)
+            .max()
+            .orElse(0);
+    return item.all().stream().filter(it -> item.mayBeWordsOut(it) && it.revision() >= correctedAt);
   }
 
   /// The [SignOffRecord#draft] of a hold or a kill of the item that this first release began.

@@ -39,6 +39,13 @@ final class AddresseesTest {
   }
 
   @Test
+  void aReplyToAThreadThatCannotExistIsForNobody() {
+    comment("mallory", "'comment':'reply','text':'Hi','thread':'1:1:" + "x".repeat(12_000) + "'");
+
+    assertThat(names(List.of())).isEmpty();
+  }
+
+  @Test
   void aMentionFindsAnyNameAndNoPartOfOne() {
     comment(
         "ana",

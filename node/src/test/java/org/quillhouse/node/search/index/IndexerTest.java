@@ -165,10 +165,10 @@ final class IndexerTest {
     }
   }
 
-  /// Nobody else may ever read that story, and until it is copied again no index can be built.
+  /// Nobody else may ever read that story.
   @Test
   @Timeout(60)
-  void aStoryThatCannotBeReadIsReported(@TempDir Path dir)
+  void aStoryThatCannotBeReadIsReportedAndLeavesOutNoOther(@TempDir Path dir)
       throws IOException, InterruptedException {
     NodeConfig config = TestConfigs.found(dir, false).getFirst();
     try (DataFolder folder = DataFolder.claim(config);
@@ -196,6 +196,16 @@ final class IndexerTest {
       try {
         indexer.attend();
         assertThat(reported.take()).isEqualTo("story");
+
+        write(config, watched, "other", 0, "Budget. ", () -> {});
+
+        awaitFound(indexer, "budget");
+        assertThat(indexer.leftOut()).containsExactly("story");
+        assertThat(
+                Objects.requireNonNull(watched.changes().of("story"))
+                    .isNeededFor(clock.nowMillis()))
+            .as("whether its shard's answers are partial")
+            .isTrue();
       } finally {
         stop(thread);
       }

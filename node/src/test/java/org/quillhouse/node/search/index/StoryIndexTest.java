@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -338,6 +339,28 @@ final class StoryIndexTest {
 
       assertThat(index.names().desks()).containsExactly("sport");
       assertThat(index.names().people()).containsExactly("Rui Costa", "ana");
+    }
+  }
+
+  @Test
+  void nothingThatALaptopWritesIsTooLongToIndex() throws IOException {
+    String huge = "\u0958".repeat(40_000);
+    try (var index = open()) {
+      var fields = new HashMap<String, String>();
+      for (String name :
+          List.of(
+              "desk", "assignee", "urgency", "language", "slug", "headline", "subject:" + huge)) {
+        fields.put(name, huge);
+      }
+      put(
+          index,
+          "a",
+          fields,
+          "Budget " + huge,
+          Set.of(huge),
+          Set.of(Addressee.exactly(huge, Addressee.Reason.ANSWERED)));
+
+      assertThat(find(index, "budget")).containsExactly("a");
     }
   }
 
