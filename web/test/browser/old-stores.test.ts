@@ -190,28 +190,32 @@ test.for([
   },
 );
 
-test.for(["f886e63a", "b618dde6"])("after the upgrade of a cluster that %s had restored, customers get no words until an admin confirms", {
-  timeout: 180_000,
-}, async (release) => {
-  const cluster = start(unpack(release).stores.restored);
-  await cluster.ready();
-  cluster.command("cluster", "recover", "--trust-copy", "n1", "n2", "n3");
-  const page = JSON.parse(await new Api(tokenOf(cluster, "gazette", "wire")).text("wire"));
-  expect(page.items.filter((it: { words: unknown }) => it.words)).toEqual([]);
-  expect(page.delayed).toBeGreaterThan(0);
+test.for(["f886e63a", "b618dde6"])(
+  "after the upgrade of a cluster that %s had restored, customers get no words until an admin confirms",
+  {
+    timeout: 180_000,
+  },
+  async (release) => {
+    const cluster = start(unpack(release).stores.restored);
+    await cluster.ready();
+    cluster.command("cluster", "recover", "--trust-copy", "n1", "n2", "n3");
+    const page = JSON.parse(await new Api(tokenOf(cluster, "gazette", "wire")).text("wire"));
+    expect(page.items.filter((it: { words: unknown }) => it.words)).toEqual([]);
+    expect(page.delayed).toBeGreaterThan(0);
 
-  const headers = { Authorization: `Bearer ${tokenOf(cluster, "ana", "reporter")}` };
-  const inquiry = `${cluster.node(0).url}/api/stories/inquiry/text`;
-  await expect
-    .poll(async () => (await fetch(inquiry, { headers })).text())
-    .toContain("quillhouse confirm");
+    const headers = { Authorization: `Bearer ${tokenOf(cluster, "ana", "reporter")}` };
+    const inquiry = `${cluster.node(0).url}/api/stories/inquiry/text`;
+    await expect
+      .poll(async () => (await fetch(inquiry, { headers })).text())
+      .toContain("quillhouse confirm");
 
-  const shown = cluster.command("confirm", "--yes");
+    const shown = cluster.command("confirm", "--yes");
 
-  expect(shown).toContain("gazette: desks sport");
-  expect(shown).toContain("inquiry: ana (write), eve (manage)");
-  await expectListsAndPurchases(cluster);
-});
+    expect(shown).toContain("gazette: desks sport");
+    expect(shown).toContain("inquiry: ana (write), eve (manage)");
+    await expectListsAndPurchases(cluster);
+  },
+);
 
 // Release 0.2 did not record what a writer had seen, so each of its suggestions opens a card.
 test.each([

@@ -22,6 +22,7 @@ import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.KeyRing;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.http.HttpAnswer;
+import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -113,7 +114,8 @@ final class StatusCommand implements Callable<Integer> {
     answers.forEach((name, pending) -> {
       HttpAnswer answer = pending.join();
       answer.as(NodeStatus.class).ifPresent(view -> views.put(view.node(), view));
-      if (answer.status() == 401) {
+      if (answer.status() == 401
+          || answer.detail().filter(it -> it.contains(Tokens.LACKS_KEY)).isPresent()) {
         refusing.add(name);
       }
     });

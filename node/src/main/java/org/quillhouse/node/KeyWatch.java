@@ -11,6 +11,7 @@ import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.membership.Membership;
+import org.quillhouse.node.net.Chores;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.PeerNetwork;
@@ -76,7 +77,7 @@ public final class KeyWatch implements Feature {
   }
 
   void start() {
-    Thread.ofPlatform().name("keys").daemon().start(this::run);
+    core.chores().startOnOwnThread("following cluster.key", PERIOD, this::follow);
   }
 
   @Override
@@ -121,22 +122,7 @@ public final class KeyWatch implements Feature {
         use.recent(applied, clock.instant()));
   }
 
-  private void run() {
-    try {
-      while (true) {
-        Thread.sleep(PERIOD);
-        try {
-          follow();
-        } catch (CoreBusyException e) {
-          LOG.debug("The keys are applied later: {}", e.toString());
-        }
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  private synchronized void follow() throws InterruptedException, CoreBusyException {
+  private synchronized Chores.Next follow() throws InterruptedException, CoreBusyException {
     String now = secret.reread().orElse("");
     if (!now.isEmpty() && !now.equals(trouble)) {
       LOG.warn("Keeping the keys that this node has: {}", now);
@@ -157,5 +143,6 @@ public final class KeyWatch implements Feature {
     if (!areLinksApplied || ring.keys().size() > 1) {
       areLinksApplied = core.ask(peers::followRing);
     }
+    return Chores.Next.AGAIN;
   }
 }

@@ -13,13 +13,13 @@ public final class Formats {
   public static final FormatRange NODE_PROTOCOL = new FormatRange(5, 5);
 
   /// A node's data folder. A node stamps it with the newest version before it writes anything else.
-  public static final FormatRange DATA_FOLDER = new FormatRange(2, 7);
+  public static final FormatRange DATA_FOLDER = new FormatRange(2, 8);
 
   /// A Java laptop's folder, which is stamped in the same way, and each story's file in it.
   public static final FormatRange LAPTOP_FOLDER = new FormatRange(1, 3);
 
   /// A backup file. It is written in the newest version.
-  public static final FormatRange BACKUP = new FormatRange(2, 6);
+  public static final FormatRange BACKUP = new FormatRange(2, 7);
 
   /// ZooKeeper's entries. An empty ZooKeeper is stamped with the oldest version, since nodes of the
   /// release before may share it.

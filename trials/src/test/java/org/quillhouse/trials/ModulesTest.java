@@ -1,5 +1,9 @@
 package org.quillhouse.trials;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -219,6 +223,23 @@ class ModulesTest {
         .should()
         .dependOnClassesThat()
         .haveFullyQualifiedName("org.quillhouse.sync.node.Node")
+        .check(CODE);
+  }
+
+  /// Those that are named only warm up or stop the node, wrap a library's own life cycle, or end
+  /// with one request or one copy. The indexer starts again by itself.
+  @Test
+  void lastingWorkOfANodeIsAChore() {
+    noClasses()
+        .that()
+        .resideInAPackage(NODE)
+        .and()
+        .haveNameNotMatching(
+            ".*\\.(Chores|Server|Niceness|SpareCarriers|Membership|HelixConnection|ZooKeeperSession"
+                + "|HostResolver|ArchivingCopier|Indexer)(\\$.*)?")
+        .should()
+        .callMethodWhere(
+            target(name("start")).and(target(owner(assignableTo(Thread.Builder.class)))))
         .check(CODE);
   }
 

@@ -52,7 +52,7 @@ final class BackupFileTest {
       assertThat(new String(in.readAllBytes(), ISO_8859_1))
           .as("a change to a released format needs a new number: see docs/maintain/formats.md")
           .isEqualTo(
-              "quillhouse backup 6\n"
+              "quillhouse backup 7\n"
                   + "\0\0\0\0"
                   + "\1\0\5story\0\0\0\1\0\0\0\5batch\0\0\0\0\0\0\0\0\0\0"
                   + "\1\0\5dated\0\0\0\0\1\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\0\0\0\0\4\1"

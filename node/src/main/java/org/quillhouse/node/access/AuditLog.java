@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -11,9 +12,11 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -23,6 +26,7 @@ import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.ledger.CoreStatementStore;
 import org.quillhouse.node.ledger.StatementStore;
+import org.quillhouse.node.net.Chores;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Names;
@@ -34,16 +38,18 @@ import org.quillhouse.sync.node.replica.HeapBudget;
 /// Records who has opened and read each story, in an internal story beside it.
 ///
 /// A restricted story's entry is saved before its text is served. An open story's need only be on
-/// this node's disk by then. Few stories' entries are saved each second, so that a rack's laptops
-/// can reconnect at no cost to anybody's keys. A user who has no more room there, or finds the disk
-/// slow, waits for the save too, so no entry is dropped. Any thread may call it.
+/// this node's disk by then. Those are saved within 30 s, and spread evenly over that time, so that
+/// a rack's laptops can reconnect at little cost to anybody's keys. A user who has no more room
+/// there, or finds the disk slow, waits for the save too, so no entry is dropped. Any thread may
+/// call it.
 public final class AuditLog implements OpenRecorder {
   /// The same user doing the same again within this time makes no new entry.
   private static final Duration REPEAT_TIME = Duration.ofMinutes(10);
 
-  private static final int STORIES_A_ROUND = 150;
-  private static final int LAST_WRITERS = 16;
-  private static final Duration WRITE_GAP = Duration.ofMillis(200);
+  /// An entry waits for the next round, and then for its turn in that.
+  private static final Duration ROUND = Duration.ofSeconds(14);
+
+  private static final int WRITERS = 16;
 
   /// An entry that this node's disk has not taken by then is saved on the story's homes instead.
   private static final int DISK_PATIENCE_MILLIS = 200;
@@ -87,14 +93,14 @@ public final class AuditLog implements OpenRecorder {
   }
 
   public void start() {
-    Thread.ofVirtual().name("audit").start(this::writeForEver);
+    core.chores().start("saving the audit", Duration.ZERO, this::saveAllThatWait);
   }
 
   /// There may be no next start, so it tries to save the waiting entries, for up to `patience`.
   public void stop(Duration patience) {
     var stories = new ConcurrentLinkedQueue<>(unsaved.stories());
     ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor();
-    for (int i = 0; i < LAST_WRITERS; i++) {
+    for (int i = 0; i < WRITERS; i++) {
       writers.execute(() ->
           Stream.generate(stories::poll).takeWhile(Objects::nonNull).forEach(this::saveWaiting));
     }
@@ -197,20 +203,22 @@ public final class AuditLog implements OpenRecorder {
         Instant.ofEpochMilli(clock.millis()), deed.user, deed.action, deed.detail);
   }
 
-  private void writeForEver() {
-    try {
-      List<String> due = List.of();
-      while (true) {
-        for (String story : due) {
-          saveWaiting(story);
-          Thread.sleep(WRITE_GAP);
-        }
-        Thread.sleep(WRITE_GAP.multipliedBy(STORIES_A_ROUND - due.size()));
-        due = unsaved.stories().stream().limit(STORIES_A_ROUND).toList();
+  private Chores.Next saveAllThatWait() throws InterruptedException, ExecutionException {
+    List<String> due = List.copyOf(unsaved.stories());
+    long beganNanos = System.nanoTime();
+    var writes = new ArrayList<Future<?>>();
+    try (var writers = Executors.newFixedThreadPool(WRITERS, Thread.ofVirtual().factory())) {
+      for (String story : due) {
+        Duration turn = ROUND.multipliedBy(writes.size()).dividedBy(due.size());
+        Thread.sleep(turn.minusNanos(System.nanoTime() - beganNanos));
+        writes.add(writers.submit(() -> saveWaiting(story)));
       }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     }
+    Thread.sleep(ROUND.minusNanos(System.nanoTime() - beganNanos));
+    for (Future<?> write : writes) {
+      write.get();
+    }
+    return Chores.Next.AGAIN;
   }
 
   private void saveWaiting(String story) {

@@ -7,10 +7,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.node.net.Chores;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.LostList;
 import org.quillhouse.sync.node.access.StoryAccess;
@@ -33,15 +35,21 @@ public final class WaitingLists {
   private final RocksDisk disk;
   private final Function<String, StoryAccess> accessOnDisk;
   private final ArchivedStories archived;
+  private final Chores chores;
   private final Set<String> unread = ConcurrentHashMap.newKeySet();
   private final Set<String> waiting = ConcurrentHashMap.newKeySet();
-  private final AtomicBoolean needsWalk = new AtomicBoolean();
+  private final AtomicInteger losses = new AtomicInteger();
   private final AtomicBoolean hasHadLoss = new AtomicBoolean();
+  private int lossesWalked;
   private volatile int count;
 
   /// @param accessOnDisk throws a [MalformedException] if a story's list is damaged
   public WaitingLists(
-      RocksDisk disk, Function<String, StoryAccess> accessOnDisk, ArchivedStories archived) {
+      RocksDisk disk,
+      Function<String, StoryAccess> accessOnDisk,
+      ArchivedStories archived,
+      Chores chores) {
+    this.chores = chores;
     this.disk = disk;
     this.accessOnDisk = accessOnDisk;
     this.archived = archived;
@@ -49,9 +57,15 @@ public final class WaitingLists {
 
   /// Call it once the core goes by the loss.
   public void onLoss() {
-    needsWalk.set(true);
+    losses.incrementAndGet();
     if (!hasHadLoss.getAndSet(true)) {
-      Thread.ofVirtual().name("waiting-lists").start(this::refreshForEver);
+      chores.start(
+          "finding the lists that wait for confirm",
+          PERIOD,
+          () -> {
+            now();
+            return Chores.Next.AGAIN;
+          });
     }
   }
 
@@ -74,17 +88,19 @@ public final class WaitingLists {
   /// With all that was written before this call. Only a line's open story is among them, since its
   /// list governs the archived ones.
   synchronized List<String> now() {
-    if (needsWalk.getAndSet(false)) {
+    int known = losses.get();
+    if (known != lossesWalked) {
       disk.readNow(
           DiskLayout.allDigestsPrefix(),
           digests -> {
             digests.forEachRemaining(it -> storyOf(DiskLayout.storyOf(it)).ifPresent(unread::add));
             return true;
           });
+      lossesWalked = known;
     }
     for (String story : List.copyOf(unread)) {
       unread.remove(story);
-      if (waits(story)) {
+      if (waitsOrStaysUnread(story)) {
         waiting.add(story);
       } else {
         waiting.remove(story);
@@ -97,6 +113,15 @@ public final class WaitingLists {
                 .toList();
     count = open.size();
     return open;
+  }
+
+  private boolean waitsOrStaysUnread(String story) {
+    try {
+      return waits(story);
+    } catch (RuntimeException e) {
+      unread.add(story);
+      throw e;
+    }
   }
 
   private boolean waits(String story) {
@@ -119,16 +144,5 @@ public final class WaitingLists {
 
   private static Optional<String> storyOf(String id) {
     return PREFIXES.stream().filter(id::startsWith).map(it -> id.substring(it.length())).findAny();
-  }
-
-  private void refreshForEver() {
-    try {
-      while (true) {
-        now();
-        Thread.sleep(PERIOD);
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
   }
 }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.Optional;
+import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -93,7 +94,12 @@ final class CertificateAuthority {
   }
 
   Issued issue(String node, NodeAddress address, Duration lifetime) {
-    int kind = address.literal().isPresent() ? GeneralName.iPAddress : GeneralName.dNSName;
+    // HAProxy's `verifyhost` looks only at DNS names, so an address is given as one too.
+    GeneralName[] names =
+        Stream.of(GeneralName.iPAddress, GeneralName.dNSName)
+            .skip(address.literal().isPresent() ? 0 : 1)
+            .map(kind -> new GeneralName(kind, address.host()))
+            .toArray(GeneralName[]::new);
     KeyPurposeId[] uses = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     try {
       KeyPair keys = newKeys();
@@ -104,10 +110,7 @@ final class CertificateAuthority {
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses))
-              .addExtension(
-                  Extension.subjectAlternativeName,
-                  false,
-                  new GeneralNames(new GeneralName(kind, address.host()))),
+              .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)),
           keys);
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new SetupException("cannot make a certificate for " + node, e);

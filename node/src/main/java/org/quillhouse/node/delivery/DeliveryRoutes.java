@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -50,6 +51,9 @@ public final class DeliveryRoutes implements Feature {
   public static final String PUSHED = "/api/delivery/customers";
 
   private static final int MAX_NAMES = 200;
+
+  /// As for the alert.
+  private static final int SILENT_SECONDS = 30;
 
   public record Provider(String name) {}
 
@@ -100,12 +104,21 @@ public final class DeliveryRoutes implements Feature {
   }
 
   @Override
+  public Optional<String> trouble() {
+    long silentSeconds = turns.silentSeconds();
+    return silentSeconds > SILENT_SECONDS && customers.pushed() > 0
+        ? Optional.of(
+            "customers have URLs, and no deliverer has reported for " + silentSeconds + " s")
+        : Optional.empty();
+  }
+
+  @Override
   public void addMeters(MeterSink meters) {
     meters.add("push_customers", "Customers that have a URL", customers::pushed);
     meters.add(
         "delivery_lag_seconds",
-        "How long the slowest customer has waited, if a deliverer reports here",
-        () -> turns.first().map(TurnQueue.Heartbeat::lagSeconds).orElse(0L));
+        "How long the slowest customer has waited. It grows while no deliverer reports here.",
+        () -> customers.pushed() == 0 ? 0 : turns.lagSeconds());
     meters.add(
         "deliverer_silent_seconds", "Since a deliverer last reported here", turns::silentSeconds);
   }

@@ -28,20 +28,31 @@ public final class TurnQueue {
   private final Map<Long, Heard> byDeliverer = new HashMap<>();
   private long lastTicket;
   private long lastHeardMillis;
+  private long caughtUpMillis;
 
   public TurnQueue(LongSupplier nowMillis) {
     this.nowMillis = nowMillis;
     lastHeardMillis = nowMillis.getAsLong();
+    caughtUpMillis = lastHeardMillis;
   }
 
   public synchronized Turn turnFor(Heartbeat beat) {
     lastHeardMillis = nowMillis.getAsLong();
     lastTicket = Math.max(lastTicket, beat.ticket);
     byDeliverer.put(beat.deliverer, new Heard(beat, lastHeardMillis));
-    return new Turn(first().equals(Optional.of(beat)), lastTicket);
+    boolean isFirst = first().equals(Optional.of(beat));
+    if (isFirst) {
+      caughtUpMillis = lastHeardMillis - TimeUnit.SECONDS.toMillis(beat.lagSeconds);
+    }
+    return new Turn(isFirst, lastTicket);
   }
 
-  synchronized Optional<Heartbeat> first() {
+  /// As the deliverer with the turn last said, and all the time since.
+  public synchronized long lagSeconds() {
+    return TimeUnit.MILLISECONDS.toSeconds(nowMillis.getAsLong() - caughtUpMillis);
+  }
+
+  private Optional<Heartbeat> first() {
     long now = nowMillis.getAsLong();
     byDeliverer.values().removeIf(it -> it.beat.ticket == 0 || now - it.atMillis >= TURN_MILLIS);
     return byDeliverer.values().stream()

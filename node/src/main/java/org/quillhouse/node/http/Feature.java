@@ -11,6 +11,12 @@ public interface Feature {
 
   default void addMeters(MeterSink meters) {}
 
+  /// What is wrong with it, as a phrase that follows the node's name in `status`. Like
+  /// [#awaitsConfirm], it must wait for nothing.
+  default Optional<String> trouble() {
+    return Optional.empty();
+  }
+
   /// A sentence for the operator, while something of this feature waits for `quillhouse confirm`.
   /// It is asked often and on any thread, so it must wait for nothing.
   default Optional<String> awaitsConfirm() {

@@ -5,9 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.quillhouse.node.config.ChecksummedJson;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.Chores;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.orders.Rebuilds;
@@ -58,36 +60,37 @@ final class TrustedCopy {
       try {
         ChecksummedJson.write(file, trust);
       } catch (IOException e) {
-        LOG.warn("Cannot write {}: {}", file, e.toString());
+        // After a restart, nothing would check the sign-offs of a disk that was wrongly trusted.
+        throw HttpProblem.notNow("This node cannot write " + file + ": " + e + ".");
       }
       watch(trust);
     }
   }
 
   private void watch(Stored trust) {
-    Thread.ofVirtual().name("trusted-copy").start(() -> awaitVerdict(trust));
+    var checks = new AtomicInteger();
+    core.chores().start("checking a trusted copy", CHECK_TIME, () -> check(trust, checks));
   }
 
-  private void awaitVerdict(Stored trust) {
+  /// @param checks how many in a row have found it in sync, and in touch with every node
+  private Chores.Next check(Stored trust, AtomicInteger checks)
+      throws InterruptedException, CoreBusyException {
     try {
-      int checks = 0;
-      while (checks < CHECKS_TO_CONFIRM) {
-        Thread.sleep(CHECK_TIME);
-        try {
-          if (core.ask(() -> isInSync() && node.lastLostIncarnation() > trust.lastLost())) {
-            LOG.warn("This disk was trusted and was old, so the sign-offs will be checked");
-            rebuilds.beginAfterWrongTrust(Instant.ofEpochSecond(trust.epochSeconds()));
-            break;
-          }
-          checks = core.ask(() -> isInSync() && reachesAll()) ? checks + 1 : 0;
-        } catch (HttpProblem | CoreBusyException e) {
-          LOG.debug("The check of the trusted copy waits: {}", e.getMessage());
+      if (core.ask(() -> isInSync() && node.lastLostIncarnation() > trust.lastLost())) {
+        LOG.warn("This disk was trusted and was old, so the sign-offs will be checked");
+        rebuilds.beginAfterWrongTrust(Instant.ofEpochSecond(trust.epochSeconds()));
+      } else {
+        checks.set(core.ask(() -> isInSync() && reachesAll()) ? checks.get() + 1 : 0);
+        if (checks.get() <= CHECKS_TO_CONFIRM) {
+          return Chores.Next.AGAIN;
         }
       }
-      forget();
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+    } catch (HttpProblem e) {
+      LOG.debug("The check of the trusted copy waits: {}", e.getMessage());
+      return Chores.Next.AGAIN;
     }
+    forget();
+    return Chores.Next.DONE;
   }
 
   private boolean isInSync() {

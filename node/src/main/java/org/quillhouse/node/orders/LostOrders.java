@@ -8,19 +8,17 @@ import java.util.Map;
 import org.quillhouse.node.config.DurableFiles;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.Chores;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.sync.node.feature.ClusterView;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /// Remembers, in the file `orders-lost`, that this node could read neither of its files of orders.
 /// It soon writes whole ones again from any peer's, which may lack a revocation. So until it has
 /// heard from two racks (R9), no operator can vouch for its folder. Any thread but the core's may
 /// call it.
 public final class LostOrders {
-  private static final Logger LOG = LoggerFactory.getLogger(LostOrders.class);
   private static final Duration CHECK_TIME = Duration.ofSeconds(1);
 
   private final Path file;
@@ -41,7 +39,9 @@ public final class LostOrders {
   /// Deletes the file once the news of two racks is on this disk.
   public void forgetOnceHeard(String self, CoreLoop core, ClusterView node, GossipMap orders) {
     if (Files.exists(file)) {
-      Thread.ofVirtual().name("lost-orders").start(() -> awaitNews(self, core, node, orders));
+      core.chores()
+          .start(
+              "regaining lost orders", CHECK_TIME, () -> forgetIfHeard(self, core, node, orders));
     }
   }
 
@@ -56,21 +56,12 @@ public final class LostOrders {
     }
   }
 
-  private void awaitNews(String self, CoreLoop core, ClusterView node, GossipMap orders) {
-    try {
-      while (Files.exists(file)) {
-        Thread.sleep(CHECK_TIME);
-        try {
-          if (core.ask(node::hasHadNewsFromTwoRacks)
-              && orders.put(Map.of(), it -> it.contains(self), CHECK_TIME).contains(self)) {
-            Files.deleteIfExists(file);
-          }
-        } catch (CoreBusyException | IOException e) {
-          LOG.debug("{} stays for now: {}", file, e.toString());
-        }
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+  private Chores.Next forgetIfHeard(String self, CoreLoop core, ClusterView node, GossipMap orders)
+      throws InterruptedException, CoreBusyException, IOException {
+    if (core.ask(node::hasHadNewsFromTwoRacks)
+        && orders.put(Map.of(), it -> it.contains(self), CHECK_TIME).contains(self)) {
+      Files.deleteIfExists(file);
     }
+    return Files.exists(file) ? Chores.Next.AGAIN : Chores.Next.DONE;
   }
 }

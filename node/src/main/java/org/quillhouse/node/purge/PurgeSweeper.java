@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.node.net.Chores;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.signoff.Erasure;
 import org.quillhouse.sync.node.env.Disk;
@@ -70,7 +71,7 @@ public final class PurgeSweeper {
   }
 
   public void start() {
-    Thread.ofPlatform().name("purge").daemon().start(this::run);
+    core.chores().startOnOwnThread("purging", Duration.ZERO, this::sweepWhenWoken);
   }
 
   /// Call it before anything relies on the new orders.
@@ -90,23 +91,20 @@ public final class PurgeSweeper {
     return trouble;
   }
 
-  private void run() {
+  private Chores.Next sweepWhenWoken() throws InterruptedException, ExecutionException {
+    if (trouble.isEmpty()) {
+      wakeUp.acquire();
+    } else {
+      Thread.sleep(RETRY_TIME);
+    }
+    wakeUp.drainPermits();
     try {
-      while (true) {
-        wakeUp.acquire();
-        wakeUp.drainPermits();
-        try {
-          sweepWhatIsDue();
-          trouble = "";
-        } catch (ExecutionException | RuntimeException e) {
-          LOG.warn("A purge is not complete, and will be tried again: {}", e.toString());
-          trouble = e.toString();
-          Thread.sleep(RETRY_TIME);
-          wakeUp.release();
-        }
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+      sweepWhatIsDue();
+      trouble = "";
+      return Chores.Next.AGAIN;
+    } catch (ExecutionException | RuntimeException | Error e) {
+      trouble = e.toString();
+      throw e;
     }
   }
 
@@ -162,12 +160,14 @@ public final class PurgeSweeper {
 
   /// Meanwhile the node serves as usual, and gives none of the words out.
   private void awaitRoom() throws InterruptedException {
-    for (Optional<String> lack; (lack = disk.lackOfRoomToRewrite()).isPresent(); ) {
+    Optional<String> lack = disk.lackOfRoomToRewrite();
+    while (lack.isPresent()) {
       if (trouble.isEmpty()) {
         LOG.warn("A purge waits for room, since {}", lack.get());
       }
       trouble = lack.get();
       Thread.sleep(RETRY_TIME);
+      lack = disk.lackOfRoomToRewrite();
     }
     trouble = "";
   }

@@ -135,15 +135,22 @@ public final class SearchService implements Feature {
   }
 
   @Override
+  public Optional<String> trouble() {
+    return Optional.of(indexer.leftOut())
+        .filter(it -> !it.isEmpty())
+        .map(it ->
+            "cannot index "
+                + it.first()
+                + (it.size() > 1 ? " and " + (it.size() - 1) + " more" : ""));
+  }
+
+  @Override
   public void addMeters(MeterSink meters) {
     meters.add(
         "index_changes",
         "Changed stories that the search index tracks",
         () -> changes.all().size());
-    meters.add(
-        "index_left_out",
-        "Stories that cannot be indexed. The log names them.",
-        () -> indexer.leftOut().size());
+    meters.add("index_left_out", "Stories that cannot be indexed", () -> indexer.leftOut().size());
     meters.add("searches", "Lists and searches being gathered", routes.lists()::underWay);
     meters.add("index_questions", "Waiting for this node's index", localSearch::waiting);
   }

@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.net.Chores;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.orders.Rebuilds;
@@ -41,6 +42,8 @@ public final class FeedAfterRebuilds {
   private static final Duration RETRY_TIME = Duration.ofMillis(500);
   private static final Duration LEFT_OUT_RETRY_TIME = Duration.ofSeconds(5);
 
+  private static final Duration COUNT_TIME = Duration.ofSeconds(5);
+
   /// Each takes up to 2.5 s.
   private static final int READS_BEFORE_LEAVING_OUT = 3;
 
@@ -62,6 +65,7 @@ public final class FeedAfterRebuilds {
   private final ReturnedDisk returnedDisk;
   private final Rebuilds rebuilds;
   private Current current;
+  private volatile long silentSetsOfHomes;
 
   public FeedAfterRebuilds(
       CoreLoop core,
@@ -79,7 +83,7 @@ public final class FeedAfterRebuilds {
     own.surveyStalls();
     store = own;
     listing = new ClusterListing(core, node, others);
-    returnedDisk = new ReturnedDisk(listing, rebuilds);
+    returnedDisk = new ReturnedDisk(listing, rebuilds, core.chores());
     current = feedAfter(Rebuilds.NONE);
   }
 
@@ -88,12 +92,33 @@ public final class FeedAfterRebuilds {
     current();
   }
 
+  /// How many sets of homes have lately served this node no read, because two of the three are out
+  /// of reach or not in sync. No story of theirs can be saved through it either.
+  public long silentSetsOfHomes() {
+    return silentSetsOfHomes;
+  }
+
+  /// Call it once the node has started.
+  public void keepCountingSilentHomes() {
+    core.chores().start("counting silent homes", COUNT_TIME, this::countSilentHomes);
+  }
+
+  private Chores.Next countSilentHomes() throws InterruptedException, CoreBusyException {
+    long silent = 0;
+    for (String probe :
+        core.ask(node::isReady) ? store.emptyStoryOnEachSetOfHomes() : List.<String>of()) {
+      silent += store.isInReach(probe) ? 0 : 1;
+    }
+    silentSetsOfHomes = silent;
+    return Chores.Next.AGAIN;
+  }
+
   public synchronized Current current() {
     long rebuild = rebuilds.latest();
     if (rebuild != current.rebuild()) {
       current = feedAfter(rebuild);
       returnedDisk.settleIfAbsent();
-      Thread.ofVirtual().name("feed-repair").start(() -> repairAfter(rebuild));
+      core.chores().start("repairing the feed", RETRY_TIME, () -> repairAfter(rebuild));
     }
     return current;
   }
@@ -113,25 +138,22 @@ public final class FeedAfterRebuilds {
     return given.cursor().backTo(rebuilds.firstVolumeChangedAfter(given.rebuild()));
   }
 
-  private void repairAfter(long rebuild) {
+  private Chores.Next repairAfter(long rebuild) throws InterruptedException, CoreBusyException {
     try {
-      while (rebuild == rebuilds.latest()) {
-        try {
-          if (!rebuilds.isFeedRepairedAfter(rebuild)) {
-            repairAll(rebuild);
-          } else if (rebuilds.leftOut().isEmpty()) {
-            return;
-          } else {
-            Thread.sleep(LEFT_OUT_RETRY_TIME);
-            repairLeftOut(rebuild);
-          }
-        } catch (Superseded | HttpProblem | CoreBusyException _) {
-          // Two nodes' repairs can fill each other's volumes.
-        }
+      if (rebuild != rebuilds.latest()) {
+        return Chores.Next.DONE;
+      } else if (!rebuilds.isFeedRepairedAfter(rebuild)) {
+        repairAll(rebuild);
+      } else if (rebuilds.leftOut().isEmpty()) {
+        return Chores.Next.DONE;
+      } else {
+        Thread.sleep(LEFT_OUT_RETRY_TIME);
+        repairLeftOut(rebuild);
       }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+    } catch (Superseded | HttpProblem _) {
+      // Two nodes' repairs can fill each other's volumes.
     }
+    return Chores.Next.AGAIN;
   }
 
   private void repairAll(long rebuild) throws InterruptedException, CoreBusyException {

@@ -3,7 +3,9 @@ package org.quillhouse.node.signoff;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.Chores;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.orders.Rebuilds;
 import org.slf4j.Logger;
@@ -25,10 +27,12 @@ final class ReturnedDisk {
 
   private final ClusterListing listing;
   private final Rebuilds rebuilds;
+  private final Chores chores;
   private boolean isSettling;
   private long beganNanos;
 
-  ReturnedDisk(ClusterListing listing, Rebuilds rebuilds) {
+  ReturnedDisk(ClusterListing listing, Rebuilds rebuilds, Chores chores) {
+    this.chores = chores;
     this.listing = listing;
     this.rebuilds = rebuilds;
   }
@@ -39,7 +43,8 @@ final class ReturnedDisk {
       LOG.info("This disk has missed a rebuild of shards, so the sign-offs will be checked again");
       isSettling = true;
       beganNanos = System.nanoTime();
-      Thread.ofVirtual().name("returned-disk").start(() -> settle(absences));
+      var checked = new HashSet<Integer>();
+      chores.start("checking a returned disk", RETRY_TIME, () -> settle(absences, checked));
     }
   }
 
@@ -48,22 +53,19 @@ final class ReturnedDisk {
     return isSettling && System.nanoTime() - beganNanos < LONGEST_WAIT.toNanos();
   }
 
-  private void settle(List<String> absences) {
-    var checked = new HashSet<Integer>();
+  private Chores.Next settle(List<String> absences, Set<Integer> checked)
+      throws InterruptedException, CoreBusyException {
     try {
       while (rebuilds.openAbsences().containsAll(absences)) {
-        try {
-          listing.checkOwnDiskIsSaved(rebuilds.self(), checked);
-          rebuilds.settle(absences);
-        } catch (HttpProblem | CoreBusyException e) {
-          LOG.debug("The check of this disk's sign-offs waits: {}", e.getMessage());
-          Thread.sleep(RETRY_TIME);
-        }
+        listing.checkOwnDiskIsSaved(rebuilds.self(), checked);
+        rebuilds.settle(absences);
       }
-      onSettled();
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+    } catch (HttpProblem e) {
+      LOG.debug("The check of this disk's sign-offs waits: {}", e.getMessage());
+      return Chores.Next.AGAIN;
     }
+    onSettled();
+    return Chores.Next.DONE;
   }
 
   private synchronized void onSettled() {

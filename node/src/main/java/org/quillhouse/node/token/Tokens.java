@@ -41,6 +41,9 @@ import org.quillhouse.text.edit.Author;
 public final class Tokens implements Authenticator {
   public static final String USER_RULE = "1 to 128 bytes of UTF-8, with no control characters";
 
+  public static final String LACKS_KEY =
+      "this node's cluster.key lacks the key that signed the token";
+
   /// For all of a token's groups together, as JSON.
   public static final int MAX_GROUPS_BYTES = 3_500;
 
@@ -48,8 +51,7 @@ public final class Tokens implements Authenticator {
   private static final JWSHeader HEADER = new JWSHeader(JWSAlgorithm.HS256);
   private static final String ENCODED_HEADER = HEADER.toBase64URL() + ".";
   private static final TurnedDown NOT_OURS = new TurnedDown("the token is not one of this cluster");
-  private static final TurnedDown KEY_LACKING =
-      new TurnedDown("this node's cluster.key lacks the key that signed the token", true);
+  private static final TurnedDown KEY_LACKING = new TurnedDown(LACKS_KEY, true);
   private static final String KEY = "key";
   private static final Pattern KEY_CLAIM =
       Pattern.compile("\"" + KEY + "\":\"([0-9a-f]{8})([0-9a-f]{8})\"");

@@ -51,6 +51,16 @@ class TurnTicketTest {
         .containsExactly(Standing.STANDING_BY, Standing.DELIVERING);
   }
 
+  @Test
+  void theLagGoesOnGrowingOnceTheDelivererHasDied() {
+    TurnQueue node = new TurnQueue(() -> nowMillis);
+    node.turnFor(new TurnQueue.Heartbeat(1, 1, /* lagSeconds= */ 10));
+
+    nowMillis += 40_000;
+
+    assertThat(node.lagSeconds()).isEqualTo(50);
+  }
+
   private Standing beat(int deliverer, List<TurnQueue> inReach) {
     TurnTicket ticket = tickets.get(deliverer);
     var beat = new TurnQueue.Heartbeat(deliverer, ticket.number(), 0);

@@ -166,6 +166,8 @@ final class KeysTest {
       var eve = new ApiUser(site, n3, tokenFor(site, "eve", "editor"));
       assertThat(statusOf(eve, "/api/stories/inquiry/text")).as("a new token").isEqualTo(503);
       eventually(() -> assertThat(site.get(n3, "/ready").join().body()).contains("lacks the key"));
+      assertThat(Launcher.run("status", "--dir=" + site.dir()).stderr())
+          .contains("another cluster.key", "n3");
       Files.writeString(keysOfN3, both);
       eventually(() -> assertThat(site.isReady(n3)).isTrue());
 
@@ -178,8 +180,7 @@ final class KeysTest {
         assertThat(thief.status(path)).as("the old key at %s", path).isEqualTo(401);
       }
       assertThat(eve.status("/stories/inquiry/text")).isEqualTo(200);
-      assertThat(keys(site, "drop").stderr())
-          .contains("n3", "still have the old keys in their files");
+      eventually(() -> assertThat(status(site)).contains("its file still has dropped keys"));
     }
   }
 

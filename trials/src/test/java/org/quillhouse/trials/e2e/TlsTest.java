@@ -14,6 +14,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -33,6 +35,19 @@ import org.quillhouse.trials.cluster.PortBlock;
 
 final class TlsTest {
   @TempDir Path dir;
+
+  @Test
+  void aCertificateGivesAnAddressAsADnsNameTooForTheBalancer() throws Exception {
+    try (var cluster = LocalCluster.brief(3).tls().hosts(_ -> "127.0.0.1").init();
+        var pem = Files.newInputStream(cluster.node("n1").config().resolveSibling("node.pem"))) {
+      var certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
+
+      assertThat(certificate.getSubjectAlternativeNames())
+          .containsExactly(
+              List.of(/* iPAddress */ 7, "127.0.0.1"), List.of(/* dNSName */ 2, "127.0.0.1"));
+    }
+  }
 
   @Test
   void aStoryTravelsUnderTlsAndOnlyANodesCertificateOpensThePeerPort() throws Exception {

@@ -117,7 +117,7 @@ final class UpgradeTest {
       cluster.stop(cluster.node("n1"));
       assertFails(
           current.run("node", cluster.node("n1").config().toString()),
-          "is in format 8, and this build reads format 2 to 7: use a newer release");
+          "is in format 9, and this build reads format 2 to 8: use a newer release");
       String token = cluster.token("hana", "reporter");
       try (var train = new LaptopUsers(cluster, dir.resolve("train"), current.launcher())) {
         assertThat(
@@ -163,18 +163,18 @@ final class UpgradeTest {
       // An operator's machine that runs another release than the nodes.
       CommandsTest.assertFailsMidway(
           distant.run("backup", backup, "--dir", desk),
-          "sends stories in backup format 6, and this build writes format 9");
+          "sends stories in backup format 7, and this build writes format 11");
       assertThat(distant.firstComplaintOf("tail", STORY, "--dir", desk))
           .endsWith("speaks protocol 3: upgrade the node");
       eventually(() -> assertThat(cluster.metric(odd, "quillhouse_joined")).isEqualTo(1));
       cluster.stop(odd);
 
       Map<Path, String> before = filesIn(cluster.node("n3").data());
-      String tooOld = "is in format %d, and this build reads format 8 to 9: use an older release";
-      assertFails(distant.run("node", odd.config().toString()), tooOld.formatted(7));
+      String tooOld = "is in format %d, and this build reads format 10 to 11: use an older release";
+      assertFails(distant.run("node", odd.config().toString()), tooOld.formatted(8));
       assertFails(
-          distant.run("inspect", odd.data().toString(), "--story", STORY), tooOld.formatted(7));
-      assertFails(distant.run("restore", backup, "--dir", desk), tooOld.formatted(6));
+          distant.run("inspect", odd.data().toString(), "--story", STORY), tooOld.formatted(8));
+      assertFails(distant.run("restore", backup, "--dir", desk), tooOld.formatted(7));
       assertThat(filesIn(odd.data())).isEqualTo(before);
 
       // With an empty disk it starts, and meets the other nodes, ZooKeeper and a laptop.

@@ -17,9 +17,11 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -49,6 +51,7 @@ public final class GossipMap {
   /// Each has the whole map. A node that forgot it would still count in quorums.
   private static final List<String> FILES = List.of("orders.json", "orders-copy.json");
 
+  private static final int RETRY_MILLIS = 500;
   private static final int ENTRY_BYTES = 200;
   private static final int MAX_FILES_IN_MESSAGE = 8;
   private static final String REQUEST = "request/";
@@ -81,7 +84,9 @@ public final class GossipMap {
   private final Map<String, Entry> entries = new ConcurrentHashMap<>();
   private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean writeIsDue = new AtomicBoolean();
+  private final AtomicBoolean retryIsDue = new AtomicBoolean();
   private final Executor writer;
+  private volatile Optional<String> failure = Optional.empty();
 
   private final ArchivingFiles files;
   private final FiledArchivings archivings;
@@ -375,9 +380,18 @@ public final class GossipMap {
   private void take(Map<String, Entry> news) {
     merge(news);
     onChange.run();
+    storeSoon();
+  }
+
+  private void storeSoon() {
     if (writeIsDue.compareAndSet(false, true)) {
       writer.execute(this::store);
     }
+  }
+
+  /// Why the orders in memory are not on the disk, or passed on, if their last write has failed.
+  public Optional<String> failure() {
+    return failure;
   }
 
   private void store() {
@@ -423,9 +437,21 @@ public final class GossipMap {
         files.write(file);
       }
       writeAsTheyAre(data, all);
+      failure = Optional.empty();
       return true;
     } catch (IOException e) {
-      LOG.warn("Cannot write the orders in {}: {}", data, e.toString());
+      if (failure.isEmpty()) {
+        LOG.warn("Cannot write the orders in {}: {}", data, e.toString());
+      }
+      failure = Optional.of("keeps failing at writing its orders: " + e);
+      // Hearing the same orders again is no change, and so would bring no other try.
+      if (retryIsDue.compareAndSet(false, true)) {
+        CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS)
+            .execute(() -> {
+              retryIsDue.set(false);
+              storeSoon();
+            });
+      }
       return false;
     }
   }

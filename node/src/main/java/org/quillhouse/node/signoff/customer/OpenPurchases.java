@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import org.quillhouse.node.http.EmbargoClock;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.Chores;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.token.ClockSkew;
@@ -15,22 +16,23 @@ public record OpenPurchases(CoreLoop core, Customers customers, EmbargoClock clo
   /// Added to a purchase's end, so that it is no earlier than any node's time.
   public static final Duration CLOCK_MARGIN = ClockSkew.DIFFER_BY_AT_MOST.multipliedBy(2);
 
-  private static final int PAUSE_MILLIS = 5_000;
+  private static final Duration PAUSE = Duration.ofSeconds(5);
 
   public void keepEnding() {
-    core.execute(() -> core.schedule(PAUSE_MILLIS, () -> Thread.startVirtualThread(this::endAll)));
+    core.execute(() ->
+        core.schedule(
+            PAUSE.toMillis(), () -> core.chores().start("ending purchases", PAUSE, this::endAll)));
   }
 
-  private void endAll() {
+  private Chores.Next endAll() throws InterruptedException, CoreBusyException {
     try {
       for (String name : customers.namesWithOpenPurchases()) {
         clock.catchUp(System.nanoTime());
         customers.endEarlierPurchases(name, InstantSource.offset(clock, CLOCK_MARGIN));
       }
-    } catch (HttpProblem | CoreBusyException | InterruptedException _) {
-      // The next round tries again.
-    } finally {
-      keepEnding();
+    } catch (HttpProblem _) {
+      // The records' homes are out of reach.
     }
+    return Chores.Next.AGAIN;
   }
 }

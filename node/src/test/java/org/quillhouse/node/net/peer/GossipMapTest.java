@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 final class GossipMapTest {
@@ -34,6 +35,23 @@ final class GossipMapTest {
             Duration.ofSeconds(60));
 
     assertThat(holders).containsExactly("n1", "n2");
+  }
+
+  @Test
+  @Timeout(60)
+  void anOrderThatTheDiskRefusedIsWrittenAndPassedOnOnceItCanBe(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    Path data = Files.createFile(dir.resolve("n1"));
+    BlockingQueue<byte[]> gossip = new LinkedBlockingQueue<>();
+    var orders = new GossipMap("n1", data, () -> {}, gossip::add, Runnable::run);
+    orders.add(Map.of("revoked/mallory", new GossipMap.Entry(1, "")));
+    assertThat(orders.failure()).isPresent();
+
+    Files.delete(data);
+    Files.createDirectory(data);
+
+    assertThat(GossipMessage.decode(gossip.take()).entries()).containsKey("revoked/mallory");
+    assertThat(orders.failure()).isEmpty();
   }
 
   @Test
