@@ -1,6 +1,6 @@
 # A cell can join a row that is added at the same time
 
-**Not fixed, and now [a limit](../../../docs/limits.md#the-editor).** Offline, Ben adds a cell after 130. Ana adds a row there. His cell ends up in her row, and a card opens.
+**Not fixed.** Release 0.4.0 called it a limit, and it is [a known issue](../../../docs/known-issues.md#merges-that-read-wrongly) again. Offline, Ben adds a cell after 130. Ana adds a row there. His cell ends up in her row, and a card opens.
 
 **Found by.** An independent tester, using the page in Chromium against three real nodes.
 
@@ -23,7 +23,7 @@ between those two characters, so his cell must follow West. Only the card can te
 **With the grid** no key adds a cell, but a digit that is typed at the end of a last cell ties with a new row in the same way, and one at any cell's end with a new column.
 One line break is the only boundary between two rows, so a new row must share a gap with the words on one side of it. We left that as it is.
 
-**Why it is a limit.** A first reader found that this proof covers only one run, and that a new tie rule would mend the rest. That is true of a new product.
+**Why 0.4.0 called it a limit.** A first reader found that this proof covers only one run, and that a new tie rule would mend the rest. That is true of a new product.
 But the order of ties is published, and released clients compute it. Under that order each side of a separator has exactly one place for an insert, and names decide the tie.
 `LineEdgeTest` tries every parent and side. [A second reader](../../runs/limits-checked.md#a-fourth-reading) tried six designs against that, by reasoning, and none closes it.
 So this is a limit of the published order, and weaker than the others, which hold for any system. A flag on inserts would mend it, at the price of a new protocol for laptops.

@@ -9,10 +9,13 @@ const { Random, each, now, range, within } = require('./util');
 const WORDS = ['Dow', '<b>&', 'naïve', '𝒳2'];
 const OWN_LINE = `${WORDS.join(' ')}\n`;
 const WRITERS = 3;
-const DRAFT = `${OWN_LINE.repeat(WRITERS)}Police <script> said\nParty\tSeats\nthat two & two were hurt. END`;
+const ROW = 'Party\tSeats\n';
+const DRAFT = `${OWN_LINE.repeat(WRITERS)}${ROW}Police <script> said\nthat two & two were hurt. END`;
 const TAGS = { bold: 'strong', italic: 'em', superscript: 'sup', link: 'a' };
 const STYLES = [...Object.keys(TAGS), 'subhead', 'bullet', 'number', 'row'];
 const SHARED_FROM = WRITERS * lengthOf(OWN_LINE);
+/** A row in which keys have crossed cannot be signed off by a script, so only styles race in it. */
+const TYPED_FROM = SHARED_FROM + lengthOf(ROW);
 const escaped = text => text.replaceAll('&', '&amp;').replaceAll('<', '&lt;').replaceAll('>', '&gt;');
 
 /** Gives each word of a line a style, takes some off again, and returns the HTML that the line must have. */
@@ -41,8 +44,8 @@ async function race(laptop, story, random) {
     const [from, style] = [random.int(SHARED_FROM + 1, end - 1), random.pick(STYLES)];
     const value = random.chance(0.25) ? null : style === 'link' ? random.pick([`mailto:${laptop.name}@desk.example`, 'tel:112', 'javascript:alert(1)']) : undefined;
     if (random.chance(0.7)) await laptop.try('format', { story, from, to: random.int(from + 1, end), style, value });
-    else if (random.chance(0.7)) await laptop.try('type', { story, at: from, text: random.pick(['x', ' é ', '\n', '"']) });
-    else await laptop.try('delete', { story, at: from, count: 1 });
+    else if (random.chance(0.7)) await laptop.try('type', { story, at: Math.max(from, TYPED_FROM), text: random.pick(['x', ' é ', '\n', '"']) });
+    else await laptop.try('delete', { story, at: Math.max(from, TYPED_FROM), count: 1 });
   }
 }
 

@@ -29,6 +29,7 @@ export type {
 export {
   Author,
   ByteReader,
+  ByteWriter,
   covers,
   Formatting,
   firstPassing,
@@ -45,6 +46,7 @@ export {
   StretchTable,
   spansBetween,
   takes,
+  writeVersion,
 } from "../text";
 export type { Clock } from "./clock";
 export {

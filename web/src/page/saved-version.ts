@@ -1,11 +1,23 @@
-import { ByteReader, readVersion, type Story, type Version } from "../laptop";
+import {
+  ByteReader,
+  ByteWriter,
+  readVersion,
+  type Story,
+  type Version,
+  writeVersion,
+} from "../laptop";
 
 /** How long to wait for the replica to catch up, and for words that were just typed to be saved. */
 const SYNC_TIMEOUT_MILLIS = 3_000;
 
 /** The story's present version, as requests to a node name it. */
 export function versionName(story: Story): string {
-  return btoa(Array.from(story.versionBytes(), (byte) => String.fromCharCode(byte)).join(""))
+  return nameOfVersion(story.counts());
+}
+
+export function nameOfVersion(version: Version): string {
+  const bytes = writeVersion(new ByteWriter(), version).toBytes();
+  return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""))
     .replaceAll("+", "-")
     .replaceAll("/", "_");
 }

@@ -21,7 +21,7 @@ test("words that are added to a line whose writer has typed on into the next fol
   for (const tab of [ana, ben]) await expect.poll(() => tab.cardCount()).toBe(1);
 });
 
-// This states a limit too: the writers' names decide the tie, whatever they typed.
+// The merge is a known bug, which `table-merges.test.ts` shows. This demands the card that warns of it.
 test("a digit that is added offline to a last cell can join the row that a colleague adds, with a card", async () => {
   const rows = "North|110|130\nSouth|210|230\nEast|310|330";
   const ana = await arrive("ana");

@@ -11,7 +11,7 @@ test("Accept is sent though it was pressed while the laptop moved to another nod
   const story = {
     live: false,
     isAcknowledged: true,
-    versionBytes: () => new Uint8Array(),
+    counts: () => new Map(),
     onStatus: (listener: () => void) => listeners.push(listener) && (() => {}),
   };
   const wording = { id: { author: Author.of("ben", "0".repeat(16)), number: 0 } };

@@ -77,6 +77,20 @@ export class RefusalInDoubt extends Refusal {}
 /** No attempt with this request has taken effect, on any node, and none ever will. */
 export class FinalRefusal extends Refusal {}
 
+/** A table by its positions in code points, and the steps that a check of it must name. */
+export interface CrossedTable {
+  from: number;
+  to: number;
+  check: unknown;
+}
+
+/** Every node judges the tables of one version alike, so only a version with an editor's check can go out. */
+export class TableRefusal extends FinalRefusal {
+  constructor(readonly tables: readonly CrossedTable[]) {
+    super("A table must be checked first.");
+  }
+}
+
 /** What was asked for has been purged. */
 export class Erased extends Refusal {}
 
@@ -127,10 +141,11 @@ export class SignOffs {
       () => tries++,
     );
     if (answer.ok) return answer;
-    const { detail } = await answer.json();
+    const { detail, tables } = await answer.json();
     if (answer.status >= 500) throw new Error(detail);
     if (request.method !== "POST")
       throw answer.status === 410 ? new Erased(detail) : new Refusal(detail);
+    if (tables) throw new TableRefusal(tables);
     if (answer.status === 422) throw new FinalRefusal(detail);
     throw tries > 1 ? new RefusalInDoubt(detail) : new Refusal(detail);
   }

@@ -156,6 +156,10 @@ export class TextToApprove {
     this.#showWords();
   }
 
+  get versionedText(): VersionedText {
+    return this.#versionedText;
+  }
+
   /** The fields as they are shown. */
   get fields(): Record<string, string> {
     const own = this.ownHeadline;

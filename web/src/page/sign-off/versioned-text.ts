@@ -1,5 +1,12 @@
-import { htmlOf, type Span, type Story, spansBetween } from "../../laptop";
-import { versionName } from "../saved-version";
+import {
+  type Annotation,
+  type Author,
+  htmlOf,
+  type Span,
+  type Story,
+  spansBetween,
+} from "../../laptop";
+import { nameOfVersion } from "../saved-version";
 import { sentFieldsOf } from "./sent-fields";
 import type { Words } from "./sign-offs";
 
@@ -8,13 +15,22 @@ export class VersionedText {
   readonly text: string;
   readonly spans: readonly Span[];
   readonly fields: Record<string, string>;
-  readonly #version: string;
+  readonly #version: Map<Author, number>;
 
   constructor(story: Story) {
     this.text = story.text();
     this.spans = story.formatting.spansOf(this.text);
     this.fields = sentFieldsOf(story);
-    this.#version = versionName(story);
+    this.#version = new Map(story.counts());
+  }
+
+  /** Adds the user's own annotations to the version. False if an edit of theirs came between, which would change the words. */
+  include(annotations: readonly Annotation[]): boolean {
+    return annotations.every(({ author, number, end }) => {
+      const isNext = number === (this.#version.get(author) ?? 0);
+      if (isNext) this.#version.set(author, end);
+      return isNext;
+    });
   }
 
   /** Names the words between two positions of the editor. The hash is of the text as it is shown. */
@@ -23,7 +39,7 @@ export class VersionedText {
     const isFormatted = spansBetween(this.spans, from, to).length > 0;
     const start = codePoints(this.text.slice(0, from));
     return {
-      version: this.#version,
+      version: nameOfVersion(this.#version),
       from: start,
       to: start + codePoints(part),
       sha256: await sha256Of(part),

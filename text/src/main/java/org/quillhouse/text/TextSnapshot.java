@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -22,7 +21,9 @@ import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.AuthorLog;
 import org.quillhouse.text.history.AuthorLog.Kind;
 import org.quillhouse.text.history.AuthorLogs;
+import org.quillhouse.text.history.FrozenStamps;
 import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.NonTextEdits;
 import org.quillhouse.text.history.Piece;
 import org.quillhouse.text.history.TextBuilder;
 import org.quillhouse.text.history.TextPieces;
@@ -47,28 +48,27 @@ public final class TextSnapshot {
 
   private final AuthorLogs logs;
   private final Version version;
-  private final Supplier<List<Edit.Field>> fieldChanges;
+  private final NonTextEdits.Frozen nonTextEdits;
   private final long nonTextBytes;
-  private final IntUnaryOperator transactionSteps;
+  private final FrozenStamps stamps;
   private final LongConsumer loan;
 
   /// The headline and the note by their names. Any read of the body walks them too, and caches them
   /// here. Racing reads store equal values.
   private volatile @Nullable Map<String, String> shortTexts;
 
-  /// @param transactionSteps the size of the transaction that a burst begins
   private TextSnapshot(
       AuthorLogs frozenLogs,
       Version version,
-      Supplier<List<Edit.Field>> fieldChanges,
+      NonTextEdits.Frozen nonTextEdits,
       long nonTextBytes,
-      IntUnaryOperator transactionSteps,
+      FrozenStamps stamps,
       LongConsumer loan) {
     this.loan = loan;
-    this.transactionSteps = transactionSteps;
+    this.stamps = stamps;
     logs = frozenLogs;
     this.version = version;
-    this.fieldChanges = fieldChanges;
+    this.nonTextEdits = nonTextEdits;
     this.nonTextBytes = nonTextBytes;
   }
 
@@ -77,9 +77,9 @@ public final class TextSnapshot {
     return new TextSnapshot(
         history.logs.frozenAt(AuthorLog::count),
         history.version(),
-        history.nonTextEdits.fieldChangesNow(),
+        history.nonTextEdits.frozen(),
         history.nonTextEdits.sizeBytes(),
-        history.causalIndex.transactionSteps(),
+        history.causalIndex.frozenStamps(),
         _ -> {});
   }
 
@@ -88,7 +88,7 @@ public final class TextSnapshot {
   ///
   /// @param loan is told how many bytes are needed in all, and throws if there is no such room
   public TextSnapshot borrowingFrom(LongConsumer loan) {
-    return new TextSnapshot(logs, version, fieldChanges, nonTextBytes, transactionSteps, loan);
+    return new TextSnapshot(logs, version, nonTextEdits, nonTextBytes, stamps, loan);
   }
 
   /// The same story, for a reader that keeps `bytes` of its own. It asks for those at once.
@@ -103,9 +103,20 @@ public final class TextSnapshot {
 
   /// Every field change, in an order that all replicas agree on and that puts winners last.
   public List<Edit.Field> fieldChanges() {
-    return fieldChanges.get().stream()
+    return nonTextEdits.fieldChanges().stream()
         .filter(it -> it.end() <= version.count(it.author()))
         .toList();
+  }
+
+  /// In the order of their arrival.
+  public List<Edit.Annotation> annotations() {
+    return nonTextEdits.annotations().stream()
+        .filter(it -> it.end() <= version.count(it.author()))
+        .toList();
+  }
+
+  FrozenStamps stamps() {
+    return stamps;
   }
 
   /// Whether every edit is a field change, but for those of the `ignored` authors, who must have
@@ -122,8 +133,7 @@ public final class TextSnapshot {
   public Optional<TextSnapshot> at(Version earlier) {
     Preconditions.checkArgument(version.covers(earlier), "that version has not arrived");
     AuthorLogs cut = logs.frozenAt(log -> earlier.count(log.author));
-    return Optional.of(
-            new TextSnapshot(cut, earlier, fieldChanges, nonTextBytes, transactionSteps, loan))
+    return Optional.of(new TextSnapshot(cut, earlier, nonTextEdits, nonTextBytes, stamps, loan))
         .filter(TextSnapshot::isSelfContained);
   }
 
@@ -344,7 +354,7 @@ public final class TextSnapshot {
   private boolean endsBetweenTransactions(AuthorLog log) {
     for (int span = 0; span < log.spanCount(); span++) {
       if (log.opensBurst(span)
-          && log.start(span) + transactionSteps.applyAsInt(log.burst(span)) > log.count()) {
+          && log.start(span) + stamps.transactionSteps(log.burst(span)) > log.count()) {
         return false;
       }
     }

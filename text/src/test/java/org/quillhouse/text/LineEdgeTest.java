@@ -10,7 +10,7 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Side;
 
-/// The proof of a limit in docs/limits.md: under R2, no client can choose an edit that keeps a
+/// The cause of a bug in docs/known-issues.md: under R2, no client can choose an edit that keeps a
 /// colleague's words out of its new row or column.
 class LineEdgeTest {
   private static final String TABLE = "North\t130\nSouth\t230";

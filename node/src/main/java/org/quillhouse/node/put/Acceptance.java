@@ -12,6 +12,7 @@ import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.StoryState;
+import org.quillhouse.text.TableCrossings;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -68,9 +69,7 @@ final class Acceptance implements ScriptWrite {
     if (AcceptanceProof.isMadeByAny(claimants(history), suggestion, history, now)) {
       return List.of();
     }
-    if (suggestion.placedIn(now).isEmpty()) {
-      throw changed();
-    }
+    refuseOldColumns(suggestion, suggestion.placedIn(now).orElseThrow(Acceptance::changed), now);
     if (plan.isEmpty()) {
       TextSnapshot then =
           Optional.of(version)
@@ -90,6 +89,24 @@ final class Acceptance implements ScriptWrite {
               .build(accepted.splices(), lastSteps);
     }
     return plan;
+  }
+
+  /// A suggested row has the columns that its table had when the suggestion was begun.
+  private static void refuseOldColumns(
+      Suggestion suggestion, List<SuggestedPart.Placed> parts, TextSnapshot now) {
+    List<Splice> cells =
+        parts.stream()
+            .map(SuggestedPart.Placed::change)
+            .filter(it -> it.inserted().contains("\t"))
+            .toList();
+    if (!cells.isEmpty()
+        && TableCrossings.haveColumnsChanged(
+            now,
+            cells.getFirst().at() - 1,
+            Math.toIntExact(cells.getLast().end() + 1),
+            Suggestion.parseId(suggestion.thread()))) {
+      throw new HttpProblem(409, "The table's columns have changed since this was suggested.");
+    }
   }
 
   /// The authors whose record says that they have accepted it. Any laptop may write one.

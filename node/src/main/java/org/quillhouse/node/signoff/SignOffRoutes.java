@@ -230,7 +230,7 @@ public final class SignOffRoutes implements Feature {
             .saved(
                 request.user(),
                 request.name("story"),
-                saved -> VersionedText.of(words, saved, heapBudget.mostTextBytes()))
+                saved -> VersionedText.toSign(words, saved, heapBudget.mostTextBytes()))
             .orElseThrow(VersionedText::notSaved);
     customers.addNamesTo(proof.fields());
     return proof;

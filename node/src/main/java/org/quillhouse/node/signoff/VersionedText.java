@@ -44,17 +44,31 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
   ///
   /// @param maxBytes of UTF-8, beyond which a node could not load and serve the signed words
   static Range of(SignedText words, TextSnapshot saved, long maxBytes) {
+    return of(words, storyOf(words, saved), saved, maxBytes);
+  }
+
+  /// The same for words that have yet to go out, which must not touch one of the [CrossedTables].
+  static Range toSign(SignedText words, TextSnapshot saved, long maxBytes) {
+    TextSnapshot story = storyOf(words, saved);
+    Range range = of(words, story, saved, maxBytes);
+    long held = 2L * range.text.length() + (range.html == null ? 0 : 2L * range.html.length());
+    CrossedTables.refuseAnyIn(story.reserving(held), words.from(), words.to());
+    return range;
+  }
+
+  private static TextSnapshot storyOf(SignedText words, TextSnapshot saved) {
     Version version = VersionName.parse(words.version());
     if (!saved.version().covers(version)) {
       throw notSaved();
     }
-    TextSnapshot story =
-        saved
-            .at(version)
-            .orElseThrow(() ->
-                new HttpProblem(
-                    422,
-                    "That version has part of an edit, or an edit without what it refers to."));
+    return saved
+        .at(version)
+        .orElseThrow(() ->
+            new HttpProblem(
+                422, "That version has part of an edit, or an edit without what it refers to."));
+  }
+
+  private static Range of(SignedText words, TextSnapshot story, TextSnapshot saved, long maxBytes) {
     String text = textOf(story.body(words.from(), words.to()), maxBytes);
     if (words.from() < 0
         || text.codePointCount(0, text.length()) != words.length()

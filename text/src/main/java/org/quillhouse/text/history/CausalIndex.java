@@ -3,7 +3,6 @@ package org.quillhouse.text.history;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
@@ -145,14 +144,9 @@ public final class CausalIndex {
     return new CausalStamp(seconds, List.of(saw), transactionSteps);
   }
 
-  /// The size of the transaction that each burst so far begins, or 0. Any thread may ask.
-  public IntUnaryOperator transactionSteps() {
-    ByteWriter frozen = stamps.frozen();
-    return burst -> {
-      ByteReader in = frozen.readerAt(burst);
-      in.readVarint();
-      return in.readInt();
-    };
+  /// The stamps so far, for any thread to read.
+  public FrozenStamps frozenStamps() {
+    return new FrozenStamps(stamps.frozen());
   }
 
   int lamport(int burst) {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
@@ -52,7 +51,7 @@ public final class NonTextEdits {
     return all.size();
   }
 
-  /// About the memory that they all take. [#fieldChangesNow] keeps that alive.
+  /// About the memory that they all take. [#frozen] keeps that alive.
   public long sizeBytes() {
     return sizeBytes;
   }
@@ -87,7 +86,11 @@ public final class NonTextEdits {
 
   /// In the order of their arrival.
   public List<Edit.Annotation> annotations() {
-    return all.stream()
+    return annotationsAmong(all);
+  }
+
+  private static List<Edit.Annotation> annotationsAmong(List<TimedEdit> edits) {
+    return edits.stream()
         .map(TimedEdit::edit)
         .filter(Edit.Annotation.class::isInstance)
         .map(Edit.Annotation.class::cast)
@@ -98,10 +101,25 @@ public final class NonTextEdits {
     return fieldChangesAmong(all);
   }
 
-  /// What `fieldChanges` would give now, sorted later and on any thread.
-  public Supplier<List<Edit.Field>> fieldChangesNow() {
-    var now = new ArrayList<>(all);
-    return () -> fieldChangesAmong(now);
+  /// The edits as they are now, to be sorted later and on any thread.
+  public Frozen frozen() {
+    return new Frozen(new ArrayList<>(all));
+  }
+
+  public static final class Frozen {
+    private final List<TimedEdit> edits;
+
+    private Frozen(List<TimedEdit> edits) {
+      this.edits = edits;
+    }
+
+    public List<Edit.Field> fieldChanges() {
+      return fieldChangesAmong(edits);
+    }
+
+    public List<Edit.Annotation> annotations() {
+      return annotationsAmong(edits);
+    }
   }
 
   private static List<Edit.Field> fieldChangesAmong(List<TimedEdit> edits) {
