@@ -115,7 +115,7 @@ class Page {
       whileOpen?.();
       const restored = restoration(story, listed, runs);
       const changes = this.state.changes(restored.changes);
-      const styles = restoredFormatting(story, this.state, changes, restored, old);
+      const styles = restoredFormatting(story, listed, this.state, changes, restored, old);
       this.dispatch(
         { ...styles, changes, selection: { anchor: 0 } },
         { annotations: isolateHistory.of("full") },
@@ -284,6 +284,23 @@ test.each(["back", "format"] as const)(
     expect(page.shown).toEqual(was.map((each) => each.replace("It", "It all")));
   },
 );
+
+test("a restore spares the formatting that came while History was open, and no other", () => {
+  const page = new Page();
+  const restore = page.version();
+  page.story.mark({ from: 20, to: 31, style: "italic", value: ON });
+  page.story.mark({ from: 0, to: 4, style: "link", value: "https://wrong.example/" });
+
+  restore(() => {
+    page.story.mark({ from: 23, to: 25, style: "italic", value: ON });
+    page.story.mark({ from: 1, to: 4, style: "link", value: "https://right.example/" });
+    page.story.mark({ from: 15, to: 16, style: "superscript", value: undefined });
+  });
+
+  expect(page.shown[1]).toContain('<h2>H<a href="https://right.example/">ead</a></h2>');
+  expect(page.shown[1]).toContain("106");
+  expect(page.shown[1]).toContain(" po<em>li</em>ce say.");
+});
 
 test("a subhead keeps its style when an Enter before it, and a delete back over that, are undone", () => {
   const page = new Page();

@@ -1,5 +1,6 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
+import type { Deed } from "../../src/laptop";
 import { type Restoration, restoration } from "../../src/page/history/restore-passage";
 import { type Run, Timeline } from "../../src/page/history/timeline";
 import { Author, Replica, type Section } from "../../src/text";
@@ -165,6 +166,69 @@ test("a restored passage has its letters back in order, and no new paragraph and
     }),
     { numRuns: 1000 },
   );
+});
+
+test.each([
+  [
+    "15",
+    [
+      [6, 1, "2"],
+      [8, 0, "0"],
+    ],
+  ],
+  ["15", [[8, 0, "0"]]],
+  [
+    "15",
+    [
+      [6, 0, "2"],
+      [8, 1, "7"],
+    ],
+  ],
+  [
+    "15",
+    [
+      [8, 0, ",400.5"],
+      [6, 0, "-"],
+    ],
+  ],
+  [
+    "12,400",
+    [
+      [6, 0, "1"],
+      [10, 1, "5"],
+    ],
+  ],
+  [
+    "guilty",
+    [
+      [6, 0, "un"],
+      [14, 0, "ish"],
+    ],
+  ],
+] as const)("a restored %s takes out what has been typed onto its ends: %j", (words, splices) => {
+  const { story, drafts, timeline } = written([
+    { at: 0, cut: 0, text: `Dead: ${words}, so far.` },
+    ...splices.map(([at, cut, text]) => ({ at, cut, text })),
+    { at: 0, cut: 0, text: "Update. " },
+  ]);
+
+  const restored = restoration(story, EVERYTHING, timeline.runsAt(0), 6, 6 + words.length);
+
+  expect(restored.splitsRewrite).toBe(false);
+  expect(changed(drafts.at(-1) as string, restored)).toBe(`Update. Dead: ${words}, so far.`);
+});
+
+test("a figure is not restored into digits that came after History was opened", () => {
+  const { story, timeline } = written([
+    { at: 0, cut: 0, text: "Dead: 15." },
+    { at: 6, cut: 1, text: "2" },
+    { at: 8, cut: 0, text: "0" },
+  ]);
+  const listed = {
+    has: ({ author, step }: Pick<Deed, "author" | "step">) => author !== AUTHORS[0] || step < 9,
+  };
+
+  expect(restoration(story, listed, timeline.runsAt(0), 6, 8).splitsRewrite).toBe(true);
 });
 
 test("restoring a figure takes out the one that replaced it, and nothing else", () => {

@@ -10,6 +10,7 @@ import {
 } from "./new-sentences";
 import { breaksRows, endOfCell, STRUCK_OUT, type Versions, withWholeRows } from "./restored-rows";
 import type { Run } from "./timeline";
+import { addedAfter, addedBefore } from "./word-ends";
 
 /** Changes to the story as it is now, in order, and where the passage lies before they are made. */
 export interface Restoration {
@@ -115,6 +116,23 @@ function passageRestoration(
   if (reaches(first, before)) from = before ? placeOf(story, before).to : 0;
   if (reaches(last, after)) to = after ? placeOf(story, after).from : story.length;
   const text = story.text();
+  // So must letters and digits that were typed onto its ends, or a "15" that became "250" would
+  // come back as "150".
+  const old = {
+    before: textUpTo(runs, start),
+    own: wanted.map((it) => it.text).join(""),
+    after: textFrom(runs, end),
+  };
+  const isAdded = (range: Range) => isNew(story, runs, range);
+  const added: Range[] = [];
+  if (!isDeleted(story, first)) {
+    added.push(addedBefore(text, from, old, isAdded));
+    from = (added.at(-1) as Range).from;
+  }
+  if (!isDeleted(story, last)) {
+    added.push(addedAfter(text, to, old, isAdded));
+    to = (added.at(-1) as Range).to;
+  }
   const { changes: exact, parts, origins } = changesBetween(story, listed, from, to, passage);
   // A row or a column that was added after a cell stands before that cell's deleted words, and stays.
   const isInCell = before?.text === "\t" && wanted.every(({ text }) => !/[\t\n]/.test(text));
@@ -159,8 +177,18 @@ function passageRestoration(
     from,
     to,
     doubt,
-    splitsRewrite: joinsWords || (wentWithNeighbour && deletes),
+    splitsRewrite:
+      joinsWords ||
+      (wentWithNeighbour && deletes) ||
+      added.some((range) => !isListed(story, listed, range)),
   };
+}
+
+function isListed(story: Source, listed: StoryVersion, { from, to }: Range): boolean {
+  return story
+    .stretches(from, to, () => true)
+    .filter(({ at, length }) => length > 0 && Math.max(at, from) < Math.min(at + length, to))
+    .every(({ typedLast }) => listed.has(typedLast));
 }
 
 /** Whether what a change would put back has been typed right there since History was opened, as by another restore. */
@@ -290,6 +318,17 @@ function placeOf(story: Source, { author, step }: Character): { from: number; to
 function isDeleted(story: Source, character: Character): boolean {
   const { from, to } = placeOf(story, character);
   return from === to;
+}
+
+/** The version's own text before a position in `runs`. */
+function textUpTo(runs: readonly Run[], end: number): string {
+  let at = 0;
+  const parts = runs.map(({ text, change }) => {
+    const left = end - at;
+    at += text.length;
+    return change === "cut" || left <= 0 ? "" : text.slice(0, left);
+  });
+  return parts.join("");
 }
 
 /** The version's own text after a position in `runs`. */
