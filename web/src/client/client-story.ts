@@ -12,6 +12,7 @@ export const REPLACED =
   "another tab has replaced this laptop's copy of the story; close the story and open it again";
 const LISTENER_BEHIND =
   "another listener has yet to hear of the last changes, and this edit would shift their positions; edit after the listeners have returned";
+const NODE_FIELDS = ["put", "embargo-note"];
 const MAX_SECTION_LENGTH = 4_000;
 const LINE_BREAK = /[\n-\r\x85\u2028\u2029]/;
 const ASYNCHRONOUS =
@@ -115,6 +116,8 @@ export class ClientStory implements api.Story {
   setField(name: api.Field, value: string): void {
     checkTypes([], [name, value]);
     if (isSection(name)) throw new RangeError(`the ${name} is no field: edit it as a section`);
+    if (NODE_FIELDS.includes(name))
+      throw new RangeError(`only nodes set the fields ${NODE_FIELDS.join(" and ")}`);
     if (name === "language" && !mayBeLanguage(value)) throw new RangeError(LANGUAGE_RULE);
     const story = this.#editable;
     const old = this.field(name);

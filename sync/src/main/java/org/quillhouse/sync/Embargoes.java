@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.History;
 
 /// The field `embargo`, which only an editor may shorten or clear.
@@ -20,8 +21,9 @@ import org.quillhouse.text.history.History;
 /// below an editor, it saves a *note* in the story that names the change. A noted change is passed
 /// over if it would shorten an embargo that was then in force.
 ///
-/// A change that was made on a condition names the change that it follows, in a note of its own
-/// author. It is passed over if another that counts has come between them.
+/// A change that was made on a condition names the change that it follows, in a note that is the
+/// next step of the same transaction. It is passed over if another that counts has come between
+/// them.
 ///
 /// A value that is neither empty nor a time never replaces a time, and stops every release for as
 /// long as it is the latest. The editor writes one while a date is half typed. The browser's
@@ -37,7 +39,7 @@ public final class Embargoes {
   private static final String GIVEN_UP = "given up";
 
   /// The field whose changes are the notes.
-  private static final String NOTES = "embargo-note";
+  static final String NOTES = "embargo-note";
 
   public static final String NOTE_USER = "(embargo)";
   private static final Pattern NOTE = Pattern.compile("([0-9]{1,15}) (.*)", Pattern.DOTALL);
@@ -88,19 +90,14 @@ public final class Embargoes {
     String standing = "";
     boolean isNoTime = false;
     boolean isHalfTyped = false;
-    var conditions = new HashMap<Author, String>();
-    for (Edit.Field note : changes) {
-      if (note.name().equals(NOTES) && note.value().startsWith(FOLLOWS)) {
-        conditions.put(note.author(), note.value().substring(FOLLOWS.length()));
-      }
-    }
+    Map<Id, String> conditions = conditionsAmong(changes);
     // The last change that counted, and those after it.
     var current = new HashSet<String>();
     for (Edit.Field change : changes) {
       if (isChange(change)) {
         Long millis = noted.get(StoryState.idOf(change));
         String next = change.value();
-        String follows = conditions.get(change.author());
+        String follows = conditions.get(new Id(change.author(), change.number()));
         if ((follows == null || current.contains(follows))
             && (millis == null || !isShortened(standing, next, millis))) {
           current = new HashSet<>();
@@ -114,6 +111,27 @@ public final class Embargoes {
       }
     }
     return new Outcome(standing, isNoTime || isHalfTyped);
+  }
+
+  /// What each change that has a condition must follow.
+  private static Map<Id, String> conditionsAmong(List<Edit.Field> changes) {
+    var writes = new HashMap<Author, Integer>();
+    for (Edit.Field first : changes) {
+      if (PutField.beginsWrite(first)) {
+        writes.put(first.author(), first.number() + first.transactionSteps());
+      }
+    }
+    var conditions = new HashMap<Id, String>();
+    for (Edit.Field note : changes) {
+      if (note.name().equals(NOTES)
+          && note.value().startsWith(FOLLOWS)
+          && note.number() > PutField.DECIDING_STEP + 1
+          && note.number() < writes.getOrDefault(note.author(), 0)) {
+        conditions.put(
+            new Id(note.author(), note.number() - 1), note.value().substring(FOLLOWS.length()));
+      }
+    }
+    return conditions;
   }
 
   /// When each noted change was first offered, by its [StoryState#idOf].

@@ -17,7 +17,10 @@ public final class PutField {
   /// The step that either begins a write's transaction or cancels the write.
   public static final int DECIDING_STEP = 1;
 
-  /// How the opening of a PUT begins. That of any other write is empty.
+  /// A node answers a write within this time, and the homes then cancel it (R22).
+  public static final int WRITE_MILLIS = 30_000;
+
+  /// How an opening begins, unless it is empty. `PutPrecondition` reads it.
   public static final String PRECONDITION = "replaces ";
 
   /// How the request in the record of a whole story's PUT begins.
@@ -44,12 +47,15 @@ public final class PutField {
     return edit instanceof Edit.Field && edit.equals(cancellationOf(edit.author()));
   }
 
-  /// Whether that step is the one that begins or cancels a write. Two contents for it are a race
-  /// between nodes, and no sign of a cloned laptop.
-  public static boolean decidesWrite(Author author, int step, History story) {
-    return step == DECIDING_STEP
-        && story.count(author) > 0
-        && isStep(story.firstEditOf(author, 0, DECIDING_STEP));
+  /// Whether it begins or cancels a write. Two contents for this step are a race between nodes, and
+  /// no sign of a cloned laptop.
+  public static boolean decidesWrite(Edit edit) {
+    return isStep(edit) && edit.number() == DECIDING_STEP;
+  }
+
+  /// Whether it is the first step of a write's transaction.
+  public static boolean beginsWrite(Edit edit) {
+    return decidesWrite(edit) && !isCancellation(edit);
   }
 
   /// Whether a write that was refused can have left this stamped step: an opening or a waking.

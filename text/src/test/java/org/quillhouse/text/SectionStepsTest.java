@@ -2,8 +2,10 @@ package org.quillhouse.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -21,9 +23,10 @@ class SectionStepsTest {
     var typed = new Replica();
     var history = new History();
     var steps = new SectionSteps(history);
+    var lacking = new ArrayList<Edit>();
     var expected = new long[Section.COUNT];
     for (int turn = 0; turn < 300; turn++) {
-      var author = new Author("ana", random.nextInt(2));
+      var author = new Author("ana", turn / 7 % 2);
       Section section = Section.numbered(random.nextInt(Section.COUNT));
       int length = typed.length(section);
       int at = random.nextBoolean() ? Math.max(0, length - 1) : random.nextInt(length + 1);
@@ -31,18 +34,24 @@ class SectionStepsTest {
           at < length && random.nextBoolean()
               ? typed.delete(author, section, at, Math.min(length, at + 1 + random.nextInt(3)), 0)
               : List.of(typed.insert(author, section, at, "x".repeat(1 + random.nextInt(3)), 0));
-      for (Edit edit : edits) {
-        assertThat(Section.values())
-            .filteredOn(it -> steps.touches(edit, it))
-            .contains(section)
-            .hasSize(1);
-        history.apply(edit);
-        expected[section.number()] += edit.length();
+      // The history is behind by one author's latest edits, as a node's is.
+      if (!lacking.isEmpty()
+          && (!lacking.getFirst().author().equals(author) || random.nextInt(6) == 0)) {
+        lacking.forEach(history::apply);
+        lacking.clear();
+      }
+      lacking.addAll(edits);
+      edits.forEach(edit -> expected[section.number()] += edit.length());
+      for (Section each : Section.values()) {
+        assertThat(new SectionSteps(history).in(each) + steps.addedBy(lacking, Set.of(each)))
+            .isEqualTo(expected[each.number()]);
       }
       if (random.nextInt(10) == 0) {
-        assertThat(steps.in(section)).isEqualTo(expected[section.number()]);
+        assertThat(steps.in(section) + steps.addedBy(lacking, Set.of(section)))
+            .isEqualTo(expected[section.number()]);
       }
     }
+    lacking.forEach(history::apply);
     for (Section section : Section.values()) {
       assertThat(new SectionSteps(history.frozen()).in(section))
           .isEqualTo(expected[section.number()]);

@@ -42,6 +42,7 @@ public final class AccessLists {
   private final StatementStore statements;
   private final Ledgers ledgers;
   private final RocksDisk disk;
+  private final ArchivedStories archived;
   private final Set<AccessRecord> beingCopied = ConcurrentHashMap.newKeySet();
   private final AbandonedLists abandoned =
       new AbandonedLists(
@@ -51,7 +52,9 @@ public final class AccessLists {
               Thread::startVirtualThread),
           this::finish);
 
-  public AccessLists(CoreLoop core, StoryReads reads, StatementLog log, RocksDisk disk) {
+  public AccessLists(
+      CoreLoop core, StoryReads reads, StatementLog log, RocksDisk disk, ArchivedStories archived) {
+    this.archived = archived;
     this.core = core;
     this.reads = reads;
     this.log = log;
@@ -135,33 +138,57 @@ public final class AccessLists {
   boolean replace(String story, StoryAccess seen, AccessRecord record)
       throws InterruptedException, CoreBusyException {
     String tag = ListWrite.tagOf(seen);
-    return change(
-            story,
-            record.by(),
-            it -> Optional.of(record).filter(_ -> ListWrite.tagOf(it).equals(tag)))
+    return ListChanges.make(
+            it -> Optional.of(record).filter(_ -> ListWrite.tagOf(it).equals(tag)),
+            new ChangesOf(story, record.by(), /* isForOpenStory= */ false))
         .made()
         .isPresent();
   }
 
+  /// Changes the list of a story that is not archived.
   ListChanges.Outcome change(String story, String user, ListChanges.Change change)
       throws InterruptedException, CoreBusyException {
-    return ListChanges.make(change, new ChangesOf(story, user));
+    return ListChanges.make(change, new ChangesOf(story, user, /* isForOpenStory= */ true));
   }
 
-  /// It loads the story only if the copies lack the last change.
-  private void finish(String story) throws InterruptedException, CoreBusyException {
-    Optional<String> last =
-        ledgers.finish(AbandonedLists.ledgerOf(story, lastLossOf(story))).last();
-    if (last.isPresent() && copied(story).lacks(AccessRecord.parse(last.get()).id())) {
-      add(story, AccessRecord.parse(last.get()));
+  /// Gives a story that has just been archived the last record that was chosen before that. Whoever
+  /// chooses a later one hears of the archiving from the ledger's homes, and does not add it (R23).
+  public void finishForArchiving(String story) throws InterruptedException, CoreBusyException {
+    Optional<AccessRecord> last = lastChosenIfLacking(story);
+    // A story that does not load must still be archived. Nobody is told that this was saved.
+    if (last.isPresent() && tryToAdd(story, last.get())) {
+      copy(story, last.get());
     }
+  }
+
+  private void finish(String story) throws InterruptedException, CoreBusyException {
+    Optional<AccessRecord> last = lastChosenIfLacking(story);
+    if (last.isPresent() && archived.find(story).isEmpty()) {
+      add(story, last.get());
+    }
+  }
+
+  /// It goes by the copies, and so does not load the story.
+  private Optional<AccessRecord> lastChosenIfLacking(String story)
+      throws InterruptedException, CoreBusyException {
+    Optional<AccessRecord> last =
+        ledgers
+            .finish(AbandonedLists.ledgerOf(story, lastLossOf(story)))
+            .last()
+            .map(AccessRecord::parse);
+    return last.isPresent() && copied(story).lacks(last.get().id()) ? last : Optional.empty();
+  }
+
+  private boolean tryToAdd(String story, AccessRecord record)
+      throws InterruptedException, CoreBusyException {
+    return core.<Boolean>await(answer -> log.add(story, record.asEdit(), answer));
   }
 
   /// Returns once it is saved. If it throws, it still may be.
   ///
   /// @param record has been chosen, or is in the story or its copy already
   void add(String story, AccessRecord record) throws InterruptedException, CoreBusyException {
-    if (!core.<Boolean>await(answer -> log.add(story, record.asEdit(), answer))) {
+    if (!tryToAdd(story, record)) {
       throw HttpProblem.notNow("The list may or may not be saved. Send the same request again.");
     }
     copy(story, record);
@@ -202,8 +229,10 @@ public final class AccessLists {
     private final String user;
     private final LossStamp loss;
     private final String ledger;
+    private final boolean isForOpenStory;
 
-    ChangesOf(String story, String user) {
+    ChangesOf(String story, String user, boolean isForOpenStory) {
+      this.isForOpenStory = isForOpenStory;
       this.user = user;
       this.story = story;
       loss = lastLossOf(story);
@@ -230,6 +259,9 @@ public final class AccessLists {
 
     @Override
     public void add(AccessRecord record) throws InterruptedException, CoreBusyException {
+      if (isForOpenStory) {
+        archived.requireNotArchivedMeanwhile(story);
+      }
       AccessLists.this.add(story, record);
     }
   }

@@ -41,7 +41,11 @@ public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories arch
     return route.answeredBy(request -> {
       refuseIfArchived(request, action);
       try {
-        return answer(request, action, route, what);
+        ApiResponse response = answer(request, action, route, what);
+        if (action == UserAction.EDIT || action == UserAction.SHARE) {
+          archived.requireNotArchivedMeanwhile(request.name("story"));
+        }
+        return response;
       } finally {
         if (route.onlyReads()) {
           // A node that was down may learn of an archiving only during the read.

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.sync.node.access.AccessPolicy;
 
@@ -88,6 +89,15 @@ public record ArchivedStories(GossipMap orders) implements AccessPolicy.Archivin
   /// Empty unless the story is archived.
   public Optional<Succession> find(String story) {
     return snapshot().find(story);
+  }
+
+  /// Throws a 503 if a story that was open when a write began is archived now. A home sends the
+  /// order ahead of its later votes, so a write that is saved and passes this is in the successor.
+  public void requireNotArchivedMeanwhile(String story) {
+    if (find(story).isPresent()) {
+      throw HttpProblem.notNow(
+          "The story was archived meanwhile, and its successor may lack this. Send it again.");
+    }
   }
 
   /// The id that wire systems know this story by.

@@ -25,7 +25,7 @@ import org.quillhouse.text.history.History;
 /// For one thread, which it blocks.
 final class NodeWriteTarget implements WriteTarget {
   /// A node answers a write within this time.
-  static final Duration TIMEOUT = Duration.ofSeconds(30);
+  static final Duration TIMEOUT = Duration.ofMillis(PutField.WRITE_MILLIS);
 
   private static final Duration RETRY = Duration.ofMillis(250);
 

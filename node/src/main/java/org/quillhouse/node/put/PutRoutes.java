@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Locale;
@@ -27,15 +26,12 @@ import org.quillhouse.node.http.EmbargoClock;
 import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.MeterSink;
-import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
-import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.Receiver;
-import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.SavedChanges;
 import org.quillhouse.sync.node.feature.StoryReads;
@@ -79,8 +75,6 @@ public final class PutRoutes implements Feature {
   private final MemoryLoans loans;
   private final SecureRandom random = new SecureRandom();
   private final InstantSource clock = InstantSource.system();
-  private final Tokens tokens;
-  private final AbandonedWrites abandoned = new AbandonedWrites(clock, this::cancel);
 
   public PutRoutes(
       CoreLoop core,
@@ -90,9 +84,7 @@ public final class PutRoutes implements Feature {
       Function<Connection, Receiver> acceptLaptop,
       HeapBudget heapBudget,
       WriteQuota quota,
-      EmbargoClock embargoClock,
-      Tokens tokens) {
-    this.tokens = tokens;
+      EmbargoClock embargoClock) {
     var signals = new SavedSignals();
     ports = new NodeWriteTarget.Ports(core, reads, acceptLaptop, counts, quota, signals);
     saved.listen(this::onSaved);
@@ -101,7 +93,6 @@ public final class PutRoutes implements Feature {
     fieldRoutes = new FieldRoutes(ports, loans, embargoClock);
     // With threads of its own, so that no sign-off waits behind an export.
     wholeStories = new WholeStoryRoutes(reads, new TextRenderer(core, reads, heapBudget));
-    saved.listen(abandoned::onSaved);
   }
 
   @Override
@@ -126,10 +117,6 @@ public final class PutRoutes implements Feature {
   @Override
   public void addMeters(MeterSink meters) {
     meters.add("puts", "HTTP writes of a text, under way or waiting", puts::inFlight);
-    meters.add(
-        "undecided_writes",
-        "Scripts' writes that have neither landed nor been cancelled",
-        abandoned::undecided);
   }
 
   private ApiResponse importStory(ApiRequest request)
@@ -182,18 +169,6 @@ public final class PutRoutes implements Feature {
               clock.instant().getEpochSecond(),
               new PutMemory(request.body().length, loan::growTo));
       return handler.answer(request, planner, ports.turnsAt(Part.of(section), caller, loan));
-    }
-  }
-
-  private void cancel(AbandonedWrites.Write write) throws InterruptedException {
-    String token = tokens.issue(NodeClient.USER, UserRole.ADMIN, Duration.ofMinutes(5));
-    var caller =
-        new WriteCaller(
-            write.story(), NodeClient.USER, token, () -> {}, () -> false, /* isWeighed= */ true);
-    for (Part part : Part.values()) {
-      try (var loan = loans.open(caller.user())) {
-        ports.turnsAt(part, caller, loan).cancelIfInTurn(write.author());
-      }
     }
   }
 

@@ -18,7 +18,7 @@ import org.quillhouse.text.history.History;
 /// one text, by any users through any nodes, the second is judged by a story that has the first.
 ///
 /// The turns are agreed in a ledger. A write that is slow over its turn is cancelled by the next,
-/// as [PutField] explains, or else by [AbandonedWrites]. Clocks decide only when that happens, and
+/// as [PutField] explains, or else by the homes (R22). Clocks decide only when that happens, and
 /// never an answer. Typing takes no turns. It merges with a PATCH, and cancels a PUT that it
 /// overtakes.
 final class TurnTaker {
@@ -82,21 +82,6 @@ final class TurnTaker {
     return useTurn(write, log).changed();
   }
 
-  /// Cancels an import, or a write that has the turn, unless it has landed. Any other has sent
-  /// nothing.
-  void cancelIfInTurn(Author write) throws InterruptedException {
-    History story = target.read();
-    if (isUndecided(write, story)
-        && PutPrecondition.in(story.firstEditOf(write, 0, PutField.DECIDING_STEP))
-            .filter(PutPrecondition::isOfImport)
-            .isPresent()) {
-      cancel(write);
-    } else if (logOf(story, write.user()).lastTurn().orElse(null) instanceof Turn.Taken turn
-        && turn.author().equals(write)) {
-      awaitEndOf(turn);
-    }
-  }
-
   /// Empty if another write has taken the turn.
   private Optional<Done> tryToLand(ScriptWrite write, Verdict verdict, Settled found)
       throws InterruptedException {
@@ -135,10 +120,7 @@ final class TurnTaker {
   /// This step counts against its user's share of the story (R17), which so bounds the ledger too.
   private void open(ScriptWrite write, History story) throws InterruptedException {
     var stamp = new CausalStamp(clock.instant().getEpochSecond(), List.of());
-    String precondition =
-        write.replaces().isEmpty()
-            ? ""
-            : PutPrecondition.on(write.replaces(), story, target.lastLoss()).spelled();
+    String precondition = PutPrecondition.on(write.replaces(), story, target.lastLoss()).spelled();
     target.offer(List.of(new Edit.Field(write.author(), 0, stamp, PutField.NAME, precondition)));
   }
 
@@ -188,6 +170,8 @@ final class TurnTaker {
       Author rival = opening.author();
       boolean isRival =
           PutPrecondition.in(opening)
+              // One from before a loss may have landed, and laptops then bring it back.
+              .filter(it -> !it.sections().isEmpty() && !target.lastLoss().isAfter(it.loss()))
               .filter(it -> it.isOfImport() || write instanceof StoryImport)
               .isPresent();
       while (isRival

@@ -7,6 +7,7 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Embargoes;
+import org.quillhouse.sync.NodeFields;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Replica;
@@ -76,7 +77,9 @@ public final class OpenStory {
     if (section != null) {
       return replace(section, value);
     }
-    if (name.equals(Embargoes.FIELD) && !EmbargoTime.mayBeEntered(value)) {
+    if (NodeFields.isOne(name)) {
+      throw new IllegalArgumentException(NodeFields.RULE);
+    } else if (name.equals(Embargoes.FIELD) && !EmbargoTime.mayBeEntered(value)) {
       throw new IllegalArgumentException(EmbargoTime.RULE);
     } else if (name.equals(DeskFields.LANGUAGE) && !DeskFields.mayBeLanguage(value)) {
       throw new IllegalArgumentException(DeskFields.LANGUAGE_RULE);

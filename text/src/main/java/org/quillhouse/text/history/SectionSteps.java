@@ -3,9 +3,14 @@ package org.quillhouse.text.history;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.edit.Section;
 
 /// Counts the steps of a [History] that inserted or deleted a character of each [Section]. If one
@@ -38,24 +43,54 @@ public final class SectionSteps {
     return totals[section.number()];
   }
 
-  /// Whether an edit that the history lacks begins `section`, or refers to a character of it that
-  /// the history has.
-  public boolean touches(Edit edit, Section section) {
+  /// How many steps `edits` would add to the counts of these sections.
+  ///
+  /// @param edits one author's next ones, which need nothing else that the history lacks
+  public long addedBy(List<Edit> edits, Set<Section> sections) {
     var steps = new long[Section.COUNT];
-    switch (edit) {
-      case Edit.Insert insert -> {
-        Id parent = insert.parent();
-        if (parent == null) {
-          return insert.root() == section;
+    var inserts = new TreeMap<Integer, Integer>();
+    for (Edit edit : edits) {
+      switch (edit) {
+        case Edit.Insert insert -> {
+          int section = sectionOf(insert, inserts);
+          inserts.put(insert.number(), section);
+          steps[section] += insert.length();
         }
-        addCharacters(parent.author(), parent.number(), parent.number() + 1, steps);
+        case Edit.Delete delete -> addDeleted(delete, inserts, steps);
+        case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> {}
       }
-      case Edit.Delete delete ->
-          addCharacters(
-              delete.target().author(), delete.target().from(), delete.target().to(), steps);
-      case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> {}
     }
-    return steps[section.number()] > 0;
+    return sections.stream().mapToLong(it -> steps[it.number()]).sum();
+  }
+
+  /// @param inserts the section of each of its author's inserts that the history lacks, by number
+  private int sectionOf(Edit.Insert insert, NavigableMap<Integer, Integer> inserts) {
+    Id parent = insert.parent();
+    if (parent == null) {
+      return Objects.requireNonNull(insert.root()).number();
+    }
+    var own = parent.author().equals(insert.author()) ? inserts.floorEntry(parent.number()) : null;
+    if (own != null) {
+      return own.getValue();
+    }
+    AuthorLog log = Objects.requireNonNull(logs.find(parent.author()));
+    return sectionOf(log, log.spanOf(parent.number()));
+  }
+
+  private void addDeleted(
+      Edit.Delete delete, NavigableMap<Integer, Integer> inserts, long[] bySection) {
+    IdRange target = delete.target();
+    int to = target.to();
+    if (target.author().equals(delete.author())) {
+      for (var own = inserts.lowerEntry(to);
+          own != null && to > target.from();
+          own = inserts.lowerEntry(to)) {
+        int from = Math.max(target.from(), own.getKey());
+        bySection[own.getValue()] += to - from;
+        to = from;
+      }
+    }
+    addCharacters(target.author(), target.from(), to, bySection);
   }
 
   private void countNewSteps(AuthorLog log) {

@@ -45,6 +45,14 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Runs scenes of one story that are dense with forgers, clones and moves.")
   private boolean disputes;
 
+  /// Finds a write that lands too late, which ordinary seeds cannot, since they make no writes. It
+  /// is off because one story leaves most else untested. Turn it on after changing R22 or R23,
+  /// which journal/decisions/writes-are-decided-from-the-disk.md describes.
+  @Option(
+      names = "--writes",
+      description = "Runs scenes of one story with scripts' writes, typing and an archiving.")
+  private boolean writes;
+
   /// Gets to the end of a staged fault far more often than ordinary seeds do. It is off because it
   /// mixes no faults. Turn it on after changing the rules that this fault tries. The gains are in
   /// journal/decisions/aimed-runs.md.
@@ -82,6 +90,8 @@ public final class SimulateCommand implements Callable<Integer> {
   private Simulation.Outcome run(long one, @Nullable Consumer<String> notes) {
     if (aim != null) {
       return Simulation.runAimed(faultNamed(aim), one, notes);
+    } else if (writes) {
+      return Simulation.runWrites(one, notes);
     }
     return disputes ? Simulation.runDisputes(one, notes) : Simulation.run(one, notes);
   }
@@ -122,7 +132,7 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private LongPredicate wanted() {
-    if (with == null || disputes || aim != null) {
+    if (with == null || disputes || writes || aim != null) {
       return _ -> true;
     } else if (with.equals("long_paste")) {
       return each -> Simulation.shapeOf(each).hasLongPaste();

@@ -1,25 +1,32 @@
 package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.NodeFields;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.PutPrecondition;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.edit.Side;
+import org.quillhouse.text.history.History;
 import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
@@ -30,6 +37,8 @@ class LateWriteTest {
 
   private final UncheckedCluster cluster = new UncheckedCluster(3, 512 << 20);
   private final Laptop ben = cluster.laptop("ben", cluster.servers.getLast(), true);
+
+  private final List<Laptop> scripts = new ArrayList<>();
 
   enum Meanwhile {
     NOTHING,
@@ -43,7 +52,7 @@ class LateWriteTest {
   void anUnansweredPutDoesNotLandBesideAKeyThatWasSavedSince(Meanwhile meanwhile) {
     OpenStory desk = openBeforeAPut();
     Server first = cluster.servers.getFirst();
-    Laptop script = cluster.laptop("ana", first, true);
+    Laptop script = scriptAt(first);
     OpenStory read = script.open("roll");
     cluster.pass(500);
 
@@ -74,6 +83,113 @@ class LateWriteTest {
 
     assertThat(savedText()).isEqualTo("Unconfirmed. Dead: 1");
     assertNoAlarm();
+  }
+
+  enum Outage {
+    OF_ITS_HOME_UNTIL_THE_STORY_IS_CLOSED,
+    OF_ALL_HOMES,
+    OF_ALL_MACHINES
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPutDoesNotLandBesideAKeyThatItsOwnHomeHadToo(Outage outage) {
+    OpenStory desk = openBeforeAPut();
+    leaveALargeWriteWithTheFirstHome();
+    desk.insert(0, "Unconfirmed. ");
+    cluster.millisUntil(() -> desk.unsaved() == 0);
+    ben.machine.offline();
+
+    boolean isOfOne = outage == Outage.OF_ITS_HOME_UNTIL_THE_STORY_IS_CLOSED;
+    List<Server> down = List.copyOf(cluster.servers.subList(0, isOfOne ? 1 : 3));
+    down.forEach(LateWriteTest::kill);
+    cluster.pass(isOfOne ? 24_000 : 1_000);
+    if (outage == Outage.OF_ALL_MACHINES) {
+      down.forEach(it -> it.disk.markedAsRebooted());
+    }
+    down.forEach(cluster::restart);
+    cluster.pass(15_000);
+
+    assertThat(savedText()).isEqualTo("Unconfirmed. Dead: 1");
+    assertNoAlarm();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void aPatchDoesNotLandAMinuteLaterThoughEveryHomeHasRestarted(
+      boolean areAllBackAtOnce, boolean isAfterAReboot) {
+    openBeforeAPatch();
+    leaveALargeWriteWithTheFirstHome();
+    ben.machine.offline();
+    kill(cluster.servers.getFirst());
+    cluster.pass(24_000);
+    List<Server> others = List.copyOf(cluster.servers.subList(1, 3));
+    others.forEach(areAllBackAtOnce ? LateWriteTest::kill : cluster::restart);
+    cluster.pass(40_000);
+
+    if (isAfterAReboot) {
+      cluster.servers.forEach(it -> it.disk.markedAsRebooted());
+    }
+    List.copyOf(cluster.servers.subList(0, areAllBackAtOnce ? 3 : 1)).forEach(cluster::restart);
+    cluster.pass(15_000);
+
+    assertThat(savedText()).isEqualTo("Dead: 1");
+    assertNoAlarm();
+  }
+
+  @Test
+  void theHomesCancelThousandsOfAbandonedWritesWithNoRequest() {
+    Laptop script = scriptAt(cluster.servers.getFirst());
+    OpenStory story = script.open("roll");
+    List<Author> writes = IntStream.range(0, 2_000).mapToObj(it -> new Author("ana", it)).toList();
+    writes.forEach(it -> story.take(List.of(openingOf(it, ""))));
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    script.machine.offline();
+
+    cluster.pass(34_000);
+
+    assertThat(cluster.servers).allMatch(it -> it.node.meter(Meter.UNDECIDED_WRITES) == 0);
+    History saved = Replica.load(cluster.savedBatches("roll")).history();
+    assertThat(writes).allMatch(it -> saved.count(it) == 2);
+    assertNoAlarm();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"put", "embargo-note"})
+  void aLaptopMayNotSetTheNodesOwnFields(String name) {
+    OpenStory desk = ben.open("roll");
+    assertThatIllegalArgumentException().isThrownBy(() -> desk.setField(name, ""));
+
+    desk.take(List.of(new Edit.Field(new Author("ben", 7), 0, null, name, "")));
+    cluster.pass(1_000);
+
+    assertThat(ben.refusals).contains(NodeFields.RULE);
+    assertThat(cluster.savedBatches("roll")).isEmpty();
+  }
+
+  @Test
+  void afterARestoreALaptopMayReturnItsUsersWriteButNotOpenOne() {
+    OpenStory desk = openBeforeAPatch();
+    OpenStory script = scriptBeside(false);
+    script.take(planIn(script));
+    Laptop own = cluster.laptop("ana", cluster.servers.getFirst(), true);
+    OpenStory copy = own.open("roll");
+    cluster.millisUntil(() -> copy.replica().text().equals("Dead: 13"));
+    List<byte[]> backup =
+        List.of(
+            Batch.encode(desk.replica().history().editsOf(desk.replica().idAt(0).author(), 0, 7)));
+    scripts.forEach(it -> it.machine.offline());
+    ben.machine.offline();
+
+    cluster.restore("roll", backup, /* hasEarlierKeys= */ false);
+    cluster.pass(60_000);
+    assertThat(savedText()).isEqualTo("Dead: 13");
+
+    LossStamp present = cluster.servers.getFirst().node.reads().lastLossOf("roll");
+    String precondition = new PutPrecondition(Set.of(), 0, present).spelled();
+    copy.take(List.of(openingOf(new Author("ana", 8), precondition)));
+    cluster.pass(1_000);
+    assertThat(own.refusals).contains(NodeFields.RULE);
   }
 
   @ParameterizedTest
@@ -114,7 +230,7 @@ class LateWriteTest {
   void aPutThatARestoreLostComesBackBesideLaterKeys() {
     openBeforeAPut();
     List<byte[]> backup = cluster.savedBatches("roll");
-    Laptop witness = cluster.laptop("ana", cluster.servers.getFirst(), true);
+    Laptop witness = scriptAt(cluster.servers.getFirst());
     OpenStory script = witness.open("roll");
     cluster.pass(500);
     List<Edit> plan = planIn(script);
@@ -152,8 +268,8 @@ class LateWriteTest {
   @KnownBug("the write's steps while a home is down")
   void aWriteThatCrossesItsCancellationIsDecidedByTwoHomes() {
     OpenStory desk = openBeforeAPatch();
-    OpenStory slow = cluster.laptop("ana", cluster.servers.getFirst(), true).open("roll");
-    OpenStory next = cluster.laptop("ana", cluster.servers.getLast(), true).open("roll");
+    OpenStory slow = scriptAt(cluster.servers.getFirst()).open("roll");
+    OpenStory next = scriptAt(cluster.servers.getLast()).open("roll");
     cluster.servers.get(1).process().pause();
     cluster.loneNodesTakeEdits = true;
     Runnable mend = cluster.cutOff(cluster.servers.getFirst());
@@ -172,7 +288,7 @@ class LateWriteTest {
   @Test
   void aPatchMergesWithAKeyThatIsSavedWhileItIsPlanned() {
     OpenStory desk = openBeforeAPatch();
-    OpenStory script = cluster.laptop("ana", cluster.servers.getFirst(), true).open("roll");
+    OpenStory script = scriptAt(cluster.servers.getFirst()).open("roll");
     cluster.pass(5_000);
     List<Edit> plan = planIn(script);
     desk.insert(0, "Unconfirmed. ");
@@ -190,9 +306,14 @@ class LateWriteTest {
     if (isAHomeDown) {
       cluster.servers.get(1).process().pause();
     }
-    OpenStory script = cluster.laptop("ana", cluster.servers.getFirst(), true).open("roll");
+    OpenStory script = scriptAt(cluster.servers.getFirst()).open("roll");
     cluster.pass(5_000);
     return script;
+  }
+
+  private Laptop scriptAt(Server server) {
+    scripts.add(cluster.script("ana", server));
+    return scripts.getLast();
   }
 
   private String savedText() {
@@ -214,19 +335,41 @@ class LateWriteTest {
   private OpenStory openBeforeAWrite(String opening) {
     OpenStory desk = ben.open("roll");
     desk.insert(0, "Dead: 1");
-    cluster
-        .laptop("ana", cluster.servers.getLast(), true)
-        .open("roll")
-        .take(
-            List.of(
-                new Edit.Field(WRITE, 0, new CausalStamp(0, List.of()), PutField.NAME, opening)));
+    scriptAt(cluster.servers.getLast()).open("roll").take(List.of(openingOf(WRITE, opening)));
     cluster.pass(500);
     return desk;
   }
 
+  private Edit openingOf(Author write, String precondition) {
+    long epochSeconds = cluster.servers.getFirst().process().epochMillis() / 1000;
+    return new Edit.Field(
+        write, 0, new CausalStamp(epochSeconds, List.of()), PutField.NAME, precondition);
+  }
+
+  /// Only the first home gets it, and that home's votes still get through.
+  private void leaveALargeWriteWithTheFirstHome() {
+    Server first = cluster.servers.getFirst();
+    Laptop script = scriptAt(first);
+    OpenStory read = script.open("roll");
+    cluster.pass(500);
+    first.host.largestPacketToNodes = 1_000;
+    read.take(planIn(read, "request ".repeat(250)));
+    cluster.pass(100);
+    script.machine.offline();
+  }
+
+  private static void kill(Server server) {
+    server.process().end();
+    server.host.onDeath(false);
+  }
+
   private static List<Edit> planIn(OpenStory read) {
+    return planIn(read, "request text");
+  }
+
+  private static List<Edit> planIn(OpenStory read, String request) {
     Id last = read.replica().idAt(6);
-    String record = PutField.recordPrefix(Section.BODY.fieldName()) + "request text";
+    String record = PutField.recordPrefix(Section.BODY.fieldName()) + request;
     return List.of(
         new Edit.Field(WRITE, 1, new CausalStamp(0, List.of(last), 2), PutField.NAME, record),
         new Edit.Insert(WRITE, 2, null, last, Side.RIGHT, "3"));

@@ -133,6 +133,19 @@ class SimulationTest {
         .containsKeys("disputes: a move", "meter: disputes_total", "sent: forked");
   }
 
+  @Test
+  void nothingLandsAfterAKeyThirtySecondsOrAnArchiving() throws InterruptedException {
+    var seedRunner = new SeedRunner(seed -> Simulation.runWrites(seed, null), 1, _ -> {});
+
+    seedRunner.run(0, SEEDS / 10, CORES);
+
+    assertThat(seedRunner.failures()).map(Simulation.Outcome::report).isEmpty();
+    for (String reason : List.of("a key", "30 s", "an archiving")) {
+      assertThat(seedRunner.seedsWith())
+          .containsKey("checked: an edit that one disk has stays out after " + reason);
+    }
+  }
+
   /// The planted bugs that ordinary seeds seldom catch are caught in these runs.
   @ParameterizedTest
   @EnumSource(

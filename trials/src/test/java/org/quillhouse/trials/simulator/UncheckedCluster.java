@@ -239,6 +239,13 @@ final class UncheckedCluster {
     return new Laptop(user, server, only);
   }
 
+  /// A laptop that stands for `server`'s own code, which lands a script's write.
+  Laptop script(String user, Server server) {
+    Laptop script = laptop(user, server, true);
+    script.host.isPartOfNode = true;
+    return script;
+  }
+
   final class Laptop implements LaptopListener {
     final LaptopMachine machine;
     final SimHost host;

@@ -133,6 +133,18 @@ public final class CopyRules {
             && intactSources().size() >= 2);
   }
 
+  /// Takes no more of the author's steps, unless they are pledged or saved. A home that is copying
+  /// may stand in for a vote, so it does this only if a source shows that three votes did not save
+  /// the next step.
+  public void refuseIfNeverSaved(Author author) {
+    if (!sync.isCopying()
+        || (!isTooEarly()
+            && intactSources().values().stream()
+                .anyMatch(it -> it.count(author) <= replica.count(author)))) {
+      replica.quarantine(author);
+    }
+  }
+
   public void onSetAside(Author author) {
     waived.remove(author);
   }

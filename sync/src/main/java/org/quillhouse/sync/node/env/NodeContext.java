@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -52,6 +53,7 @@ public final class NodeContext {
   private final Clock realClock;
   private long ordersToldMillis = Long.MIN_VALUE;
   private boolean wasRebuilt;
+  private Predicate<String> archivedStories = _ -> false;
   private volatile Map<Integer, Long> lastRebuilds = Map.of();
   private final Clock clock = new StoppingClock();
   private final Freshness freshness;
@@ -132,6 +134,16 @@ public final class NodeContext {
     return new LossStamp(
         identity.isRestored() ? identity.issuer() : 0,
         lastRebuilds.getOrDefault(shards.of(story), 0L));
+  }
+
+  /// The stories that this node knows to be archived. It is a new object after each change, and any
+  /// thread may use it.
+  public Predicate<String> archivedStories() {
+    return archivedStories;
+  }
+
+  public void setArchivedStories(Predicate<String> isArchived) {
+    archivedStories = isArchived;
   }
 
   /// Whether a restore or `cluster recover` may have lost edits that laptops still have.

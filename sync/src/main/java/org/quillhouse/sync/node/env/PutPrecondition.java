@@ -13,27 +13,32 @@ import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.SectionSteps;
 
-/// What a PUT's opening step says of the text that it replaces, so that each home can tell whether
-/// somebody has typed in that text since.
+/// What a write's opening step says of the text that it replaces, so that each home can tell
+/// whether somebody has typed in that text since.
 ///
-/// @param sections one, or all for a whole story
+/// @param sections one for a PUT, all for a whole story, and none for any other write
 /// @param steps in all of them, as `SectionSteps` counts them
 /// @param loss the story's last one. A write from before a later loss may have been saved, and a
-///   laptop that brings it back is not making a PUT.
+///   laptop that brings it back is not making a write.
 public record PutPrecondition(Set<Section> sections, long steps, LossStamp loss) {
   private static final String HEX = " (\\p{XDigit}{1,16})";
   private static final Pattern SPELLED =
-      Pattern.compile(PutField.PRECONDITION + "([012]{1,3})" + HEX.repeat(3));
+      Pattern.compile(PutField.PRECONDITION + "([012]{0,3})" + HEX.repeat(3));
+
+  /// It is spelled as the empty string.
+  private static final PutPrecondition NONE = new PutPrecondition(Set.of(), 0, LossStamp.NONE);
 
   public static PutPrecondition on(Set<Section> sections, History story, LossStamp loss) {
     return new PutPrecondition(
         sections, sections.stream().mapToLong(new SectionSteps(story)::in).sum(), loss);
   }
 
-  /// A laptop may write anything in the field, and anything else counts as no precondition.
+  /// Empty unless the edit opens a write.
   public static Optional<PutPrecondition> in(Edit edit) {
-    if (!(edit instanceof Edit.Field step) || !PutField.isStep(step)) {
+    if (!(edit instanceof Edit.Field step) || !PutField.isStep(step) || step.number() != 0) {
       return Optional.empty();
+    } else if (step.value().isEmpty()) {
+      return Optional.of(NONE);
     }
     Matcher words = SPELLED.matcher(step.value());
     return words.matches()
@@ -52,12 +57,14 @@ public record PutPrecondition(Set<Section> sections, long steps, LossStamp loss)
   }
 
   public String spelled() {
-    return String.join(
-        " ",
-        PutField.PRECONDITION
-            + sections.stream().sorted().map(it -> "" + it.number()).collect(joining()),
-        Long.toHexString(steps),
-        Long.toHexString(loss.restore()),
-        Long.toHexString(loss.rebuild()));
+    return equals(NONE)
+        ? ""
+        : String.join(
+            " ",
+            PutField.PRECONDITION
+                + sections.stream().sorted().map(it -> "" + it.number()).collect(joining()),
+            Long.toHexString(steps),
+            Long.toHexString(loss.restore()),
+            Long.toHexString(loss.rebuild()));
   }
 }

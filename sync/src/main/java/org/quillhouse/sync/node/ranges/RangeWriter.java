@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.node.cluster.Peer;
 import org.quillhouse.sync.node.cluster.Shard;
@@ -112,8 +113,9 @@ final class RangeWriter implements GroupCommit.Writer {
     boolean takesUnsaved =
         delivery.shard().takesUnsavedFrom(delivery.source().name(), delivery.claim());
     var merge = new StoryMerge(context.shards(), context.checksum(), takesUnsaved);
+    Predicate<String> isArchived = context.archivedStories();
     context.readInBulk(
-        disk -> mergeAll(disk, merge, delivery),
+        disk -> mergeAll(disk, merge, isArchived, delivery),
         outcomes -> {
           var writes = new LinkedHashMap<String, Write>();
           for (int i = 0; i < outcomes.size(); i++) {
@@ -183,7 +185,8 @@ final class RangeWriter implements GroupCommit.Writer {
     context.meters().add(Meter.RANGE_STORIES_TOTAL, writes.size());
   }
 
-  private List<Outcome> mergeAll(Disk.View disk, StoryMerge merge, Delivery delivery) {
+  private List<Outcome> mergeAll(
+      Disk.View disk, StoryMerge ofOpen, Predicate<String> isArchived, Delivery delivery) {
     List<StoredStory> sent = delivery.stories();
     boolean hasNone = delivery.isOfAPass() && !sent.isEmpty() && hasNoneOf(disk, sent);
     int shard = delivery.shard().placement().shard();
@@ -192,6 +195,8 @@ final class RangeWriter implements GroupCommit.Writer {
       if (context.shards().of(story.story()) != shard || story.digest() == 0) {
         outcomes.add(NoWrite.DAMAGED);
       } else {
+        // Only the story in memory can tell whether an edit came too late (R23).
+        StoryMerge merge = isArchived.test(story.story()) ? ofOpen.ofSavedOnly() : ofOpen;
         outcomes.add(hasNone ? merge.ontoNothing(story) : merge.onto(disk, story));
       }
     }

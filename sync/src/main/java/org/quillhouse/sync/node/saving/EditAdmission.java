@@ -40,7 +40,8 @@ final class EditAdmission {
 
   private final AdmissionLimits limits;
   private final Equivocations equivocations;
-  private final OvertakenWrites overtakenWrites;
+  private final UndecidedWrites undecidedWrites;
+  private final LateEdits lateEdits;
   private final PledgeRound pledgeRound;
   private final PassiveHome passiveHome;
   private final EditForwarder forwarder;
@@ -58,7 +59,8 @@ final class EditAdmission {
   EditAdmission(
       AdmissionLimits limits,
       Equivocations equivocations,
-      OvertakenWrites overtakenWrites,
+      UndecidedWrites undecidedWrites,
+      LateEdits lateEdits,
       PledgeRound pledgeRound,
       PassiveHome passiveHome,
       EditForwarder forwarder,
@@ -69,7 +71,8 @@ final class EditAdmission {
       FollowedStory followed) {
     this.limits = limits;
     this.equivocations = equivocations;
-    this.overtakenWrites = overtakenWrites;
+    this.undecidedWrites = undecidedWrites;
+    this.lateEdits = lateEdits;
     this.pledgeRound = pledgeRound;
     this.passiveHome = passiveHome;
     this.forwarder = forwarder;
@@ -93,6 +96,7 @@ final class EditAdmission {
     if (!hears(sender, batch.edits())) {
       return;
     }
+    lateEdits.onOffered(batch.edits());
     if (batch.isWhole() && isPlain(sender, batch, sendersChecksum)) {
       take(sender, batch);
     } else if (sender.isLaptop()) {
@@ -335,7 +339,9 @@ final class EditAdmission {
       laptop.refuse(Limit.KEPT_BYTES);
       return OfferOutcome.NOT_NOW;
     }
-    overtakenWrites.onOffered(sender, parts.getFirst());
+    // It may have been held since before an archiving.
+    lateEdits.onOffered(parts);
+    undecidedWrites.onOffered(sender, parts.getFirst());
     if (equivocations.objectTo(sender, whole)) {
       return OfferOutcome.REFUSED;
     }

@@ -202,7 +202,7 @@ final class Equivocations {
   /// the edit can never be saved under these, or its words might be in the story twice.
   private void objectToLaptop(LaptopSender laptop, Edit first, int number) {
     Author author = first.author();
-    if (!PutField.decidesWrite(author, number, replica.saved())) {
+    if (!PutField.decidesWrite(first)) {
       meters.count(Meter.DISPUTES_TOTAL);
     }
     String step = "step " + number + " of " + author;

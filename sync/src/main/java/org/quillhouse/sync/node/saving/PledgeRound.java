@@ -32,7 +32,7 @@ final class PledgeRound {
 
   private final Upstreams upstreams;
   private final EditSenders senders;
-  private final OvertakenWrites overtakenWrites;
+  private final UndecidedWrites undecidedWrites;
   private final LoadedStory story;
   private final CopyRules copyRules;
   private final StoryReplica replica;
@@ -43,13 +43,13 @@ final class PledgeRound {
   PledgeRound(
       Upstreams upstreams,
       EditSenders senders,
-      OvertakenWrites overtakenWrites,
+      UndecidedWrites undecidedWrites,
       FollowedStory followed,
       NodeContext context,
       ThirdVoteWaits waits) {
     this.upstreams = upstreams;
     this.senders = senders;
-    this.overtakenWrites = overtakenWrites;
+    this.undecidedWrites = undecidedWrites;
     this.story = followed.story();
     this.copyRules = followed.copyRules();
     this.replica = story.replica();
@@ -115,7 +115,7 @@ final class PledgeRound {
         story.pledge(replica.get(vote.author()), vote.count());
       }
     }
-    overtakenWrites.onPledged();
+    undecidedWrites.onPledged();
   }
 
   /// Takes steps that another home has pledged, in place of any that are neither pledged nor saved

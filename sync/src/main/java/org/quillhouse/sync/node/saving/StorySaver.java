@@ -58,6 +58,7 @@ public final class StorySaver {
   private final StoryReplica replica;
   private final Clock clock;
   private final Voter voter;
+  private final UndecidedWrites undecidedWrites;
   private final PledgeRound pledgeRound;
   private final Equivocations equivocations;
   private final PassiveHome passiveHome;
@@ -76,16 +77,16 @@ public final class StorySaver {
     NodeContext context = services.context();
     replica = story.replica();
     clock = context.clock();
-    voter = new Voter(upstreams, senders, followed);
     equivocations = new Equivocations(upstreams, senders, services.commit(), followed, context);
     passiveHome =
         new PassiveHome(story, followed.sync(), upstreams, senders, this::isHolding, context);
     savedNotices = new SavedNotices(story, upstreams, senders);
     forwarder = new EditForwarder(replica, upstreams, savedNotices, context);
-    var overtakenWrites = new OvertakenWrites(forwarder, followed, context);
+    undecidedWrites = new UndecidedWrites(forwarder, followed, context);
+    voter = new Voter(upstreams, senders, undecidedWrites, followed, clock);
     pledgeRound =
         new PledgeRound(
-            upstreams, senders, overtakenWrites, followed, context, services.thirdVoteWaits());
+            upstreams, senders, undecidedWrites, followed, context, services.thirdVoteWaits());
     var limits =
         new AdmissionLimits(
             story,
@@ -98,7 +99,8 @@ public final class StorySaver {
         new EditAdmission(
             limits,
             equivocations,
-            overtakenWrites,
+            undecidedWrites,
+            new LateEdits(followed, context),
             pledgeRound,
             passiveHome,
             forwarder,
@@ -174,6 +176,7 @@ public final class StorySaver {
   /// What the subscription held goes with it. Its sender still has that (R7).
   public void forget(EditSender sender) {
     admission.forget(sender);
+    undecidedWrites.forget(sender);
   }
 
   public void onFollowing() {
@@ -206,6 +209,7 @@ public final class StorySaver {
 
   public void onSecondVote(AuthorProgress progress, int from, int to) {
     pledgeRound.onSecondVote(progress, from, to);
+    voter.resume();
   }
 
   public void onContradicted(int slot, Author author, int step) {
@@ -256,6 +260,8 @@ public final class StorySaver {
 
   /// The replica has applied or saved more of `author`, which may free votes and held edits.
   public void onProgress(Author author) {
+    undecidedWrites.onProgress(replica.get(author));
+    voter.resume();
     writeQuorum.onProgress(author);
     equivocations.onProgress(author);
     admission.wake(author);
@@ -271,6 +277,7 @@ public final class StorySaver {
 
   public void onSetAside(Author author) {
     copyRules.onSetAside(author);
+    voter.resume();
     forgetVotes();
   }
 
@@ -302,5 +309,26 @@ public final class StorySaver {
   public void sweep() {
     savedNotices.send();
     passiveHome.sweep();
+    undecidedWrites.sweep();
+    voter.resume();
+  }
+
+  /// Whether this home will have to cancel a script's write, unless that is decided first (R22).
+  public boolean hasOpenWrites() {
+    return undecidedWrites.areAnyOpen();
+  }
+
+  public boolean hasOverdueWrites() {
+    return undecidedWrites.areAnyOverdue();
+  }
+
+  public void cancelOverdueWrites() {
+    undecidedWrites.cancelOverdue();
+    story.settle();
+  }
+
+  /// The story has left memory.
+  public void onDropped() {
+    undecidedWrites.onDropped();
   }
 }

@@ -4,6 +4,7 @@ import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.copying.CopyRules;
 import org.quillhouse.sync.node.copying.StorySync;
@@ -22,6 +23,8 @@ import org.quillhouse.sync.protocol.Vote;
 final class Voter {
   private final Upstreams upstreams;
   private final EditSenders senders;
+  private final UndecidedWrites undecidedWrites;
+  private final Clock clock;
   private final LoadedStory story;
   private final StorySync sync;
   private final CopyRules copyRules;
@@ -36,7 +39,17 @@ final class Voter {
   /// sending.
   private boolean wasInSync;
 
-  Voter(Upstreams upstreams, EditSenders senders, FollowedStory followed) {
+  /// Whether some vote or pledge has been [held back][UndecidedWrites#holdsBack].
+  private boolean isOwing;
+
+  Voter(
+      Upstreams upstreams,
+      EditSenders senders,
+      UndecidedWrites undecidedWrites,
+      FollowedStory followed,
+      Clock clock) {
+    this.undecidedWrites = undecidedWrites;
+    this.clock = clock;
     this.upstreams = upstreams;
     this.senders = senders;
     this.story = followed.story();
@@ -62,10 +75,26 @@ final class Voter {
     }
   }
 
+  /// Whatever has held votes back may be over. It may be called while votes are being counted.
+  void resume() {
+    if (isOwing) {
+      isOwing = false;
+      clock.schedule(0, this::repeatToAll);
+    }
+  }
+
+  private void repeatToAll() {
+    if (!story.isDropped()) {
+      vote(story.replica().openVotes());
+      pledge(story.replica().openPledges());
+      story.settle();
+    }
+  }
+
   /// A home that has just subscribed has missed the votes for what is still unsaved.
   void repeatVotes(NodeSender node) {
     if (sync.isInSync()) {
-      tell(node, plainVotes(story.replica().openVotes()), false);
+      tell(node, notHeldBack(plainVotes(story.replica().openVotes())), false);
       repeat(node, story.replica().openPledges());
     }
   }
@@ -130,7 +159,7 @@ final class Voter {
   /// While no witness answers, nodes ask again and again, so those answers are not kept.
   private void repeat(NodeSender node, List<Vote> pledges) {
     if (!pledges.isEmpty() && !shard.lacksWitnesses()) {
-      whenWitnessed(() -> tell(node, pledges, true));
+      whenWitnessed(() -> tell(node, notHeldBack(pledges), true));
     }
   }
 
@@ -165,8 +194,21 @@ final class Voter {
     return vote.count() > story.replica().get(vote.author()).pledged();
   }
 
-  private void announce(List<Vote> votes, boolean pledged) {
+  private List<Vote> notHeldBack(List<Vote> votes) {
+    for (int i = 0; i < votes.size(); i++) {
+      if (undecidedWrites.holdsBack(votes.get(i).author())) {
+        isOwing = true;
+        // The vote that ends this must not be deferred.
+        upstreams.setAwaited(true);
+        return votes.stream().filter(it -> !undecidedWrites.holdsBack(it.author())).toList();
+      }
+    }
+    return votes;
+  }
+
+  private void announce(List<Vote> due, boolean pledged) {
     checkState(sync.isInSync() && story.isHome(), "only a home that is in sync votes");
+    List<Vote> votes = notHeldBack(due);
     if (!votes.isEmpty()) {
       List<? extends NodeSender> nodes = senders.nodes();
       for (int i = 0; i < nodes.size(); i++) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.ChangeTime;
+import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout.Section;
@@ -38,6 +39,10 @@ public record StoryMerge(Shards shards, Checksum checksum, boolean takesUnsaved)
     MUST_BE_LOADED,
     /// The source's bytes do not add up to their digest.
     DAMAGED
+  }
+
+  public StoryMerge ofSavedOnly() {
+    return new StoryMerge(shards, checksum, /* takesUnsaved= */ false);
   }
 
   /// For a disk that has nothing of the story.
@@ -101,7 +106,8 @@ public record StoryMerge(Shards shards, Checksum checksum, boolean takesUnsaved)
       for (byte[] batch : copy.log) {
         sum.add(batch);
         if (!fresh.isEmpty()) {
-          if (copy == theirs && !takesUnsaved) {
+          // Only the story in memory can tell whether a write is still wanted (R22).
+          if (copy == theirs && (!takesUnsaved || fresh.stream().anyMatch(PutField::beginsWrite))) {
             return NoWrite.MUST_BE_LOADED;
           }
           log.add(Batch.encode(fresh));

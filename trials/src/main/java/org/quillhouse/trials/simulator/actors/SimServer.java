@@ -16,6 +16,7 @@ import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.cluster.WitnessList;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
@@ -91,6 +92,7 @@ public final class SimServer {
   private DurableState durableState = new DurableState();
   private @Nullable Running running;
   private @Nullable Runnable afterNextWrite;
+  private AccessPolicy.Archivings archivings = AccessPolicy.Archivings.NONE;
   private boolean gone;
   private boolean hasStopped;
   private boolean hasLostPower;
@@ -188,6 +190,9 @@ public final class SimServer {
       var _ = new OtherStories(node.heapBudget(), SimCluster.HEAP_BYTES / 6);
     }
     node.start();
+    if (archivings != AccessPolicy.Archivings.NONE) {
+      node.setArchived(archivings);
+    }
     new SimMembership(world, member, process, node).start();
   }
 
@@ -220,6 +225,7 @@ public final class SimServer {
       running = null;
       was.process().end();
       was.disk().interrupt();
+      world.afterDiskWrite.accept(this);
       host.onDeath(powerCut);
     }
   }
@@ -246,6 +252,15 @@ public final class SimServer {
     }
   }
 
+  /// It keeps them over restarts, and with another disk.
+  public void hearOf(AccessPolicy.Archivings orders) {
+    archivings = orders;
+    Running now = running;
+    if (now != null) {
+      now.process().run(() -> now.node().setArchived(orders));
+    }
+  }
+
   public void afterNextWrite(Runnable task) {
     afterNextWrite = task;
   }
@@ -265,6 +280,7 @@ public final class SimServer {
   }
 
   void onWritten(List<Disk.Change> changes) {
+    world.afterDiskWrite.accept(this);
     Runnable task = afterNextWrite;
     afterNextWrite = null;
     if (task != null) {

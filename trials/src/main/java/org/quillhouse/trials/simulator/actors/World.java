@@ -2,6 +2,7 @@ package org.quillhouse.trials.simulator.actors;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.quillhouse.trials.simulator.oracle.Oracle;
 import org.quillhouse.trials.simulator.world.Coverage;
 import org.quillhouse.trials.simulator.world.EventQueue;
@@ -25,6 +26,9 @@ public final class World {
 
   /// Whether new connections between nodes get a `VoteTap`, which decodes each message again.
   public boolean checksVotes;
+
+  /// Runs whenever a node's disk may have changed.
+  public Consumer<SimServer> afterDiskWrite = _ -> {};
 
   public World(RunShape shape, SeededRandom random, EventQueue time) {
     this.shape = shape;

@@ -170,7 +170,7 @@ public final class MessageTap implements SimSocket.Observer {
       case Reply.Reopen _ -> coverage.count("sent: reopen");
       case Reply.Elsewhere _ -> coverage.count("sent: go elsewhere");
       case Reply.Denied _ -> throw new Violation(node + " denies a user who is on the list");
-      case Reply.Archived _ -> throw new IllegalStateException("no story is archived here");
+      case Reply.Archived _ -> coverage.count("sent: archived");
       case Reply.Nearer _ -> coverage.count("sent: a nearer node");
       case Reply.Presences _ -> coverage.count("sent: company");
       case Reply.Uploaded _ -> coverage.count("sent: a part is uploaded");

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -39,6 +40,7 @@ public final class Oracle {
   private final Set<String> lostTwice = new HashSet<>();
 
   private boolean twoDisksAreLost;
+  private Consumer<Author> afterPublishing = _ -> {};
 
   public Oracle(RunShape shape, Coverage coverage) {
     this.coverage = coverage;
@@ -62,6 +64,11 @@ public final class Oracle {
   public void onRestored(String story, Edit edit) {
     references.computeIfAbsent(story, ReferenceText::new).add(edit, Version.EMPTY, null);
     onPublished(story, List.of(edit), "a restore");
+  }
+
+  /// `listener` hears whenever more of an author is published.
+  public void afterPublishing(Consumer<Author> listener) {
+    afterPublishing = listener;
   }
 
   public void addDisk(DurableState disk) {
@@ -174,6 +181,7 @@ public final class Oracle {
     if (count > reference.published.getOrDefault(author, 0)) {
       checkSaved(reference, author, count, "when " + node + " calls it saved");
       reference.published.put(author, count);
+      afterPublishing.accept(author);
     }
   }
 

@@ -46,6 +46,12 @@ public final class SimHost {
   /// Its link loses one packet in so many, or none if this is 0.
   public int losesOneIn;
 
+  /// A larger packet from here to another node is lost, and holds up its connection.
+  public int largestPacketToNodes = Integer.MAX_VALUE;
+
+  /// Whether it stands for the code of the node that it dials, which lands a script's write.
+  public boolean isPartOfNode;
+
   /// How much seems to be queued ahead on each connection to this machine.
   public long clogBytes;
 

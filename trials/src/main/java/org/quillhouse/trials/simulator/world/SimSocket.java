@@ -100,6 +100,11 @@ public final class SimSocket implements Connection {
   }
 
   @Override
+  public boolean isFromThisNode() {
+    return remote.isPartOfNode;
+  }
+
+  @Override
   public long queuedBytes() {
     return Math.max(0, outgoingBytes - network.bufferBytes) + remote.clogBytes;
   }
@@ -204,6 +209,7 @@ public final class SimSocket implements Connection {
         return;
       }
       if (!network.carries(process.host, remote)
+          || (!remote.isLaptop && next.bytes() > process.host.largestPacketToNodes)
           || (other == null && !network.carries(remote, process.host))) {
         retryLater();
         return;

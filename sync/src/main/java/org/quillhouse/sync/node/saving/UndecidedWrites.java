@@ -1,0 +1,257 @@
+package org.quillhouse.sync.node.saving;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.PutField;
+import org.quillhouse.sync.node.copying.CopyRules;
+import org.quillhouse.sync.node.copying.StorySync;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.env.PutPrecondition;
+import org.quillhouse.sync.node.following.FollowedStory;
+import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.SectionSteps;
+
+/// One story's scripts' writes that have opened and are not decided (R22). **A node takes a write's
+/// transaction only while its opening step allows that, and otherwise logs its cancellation.** The
+/// opening is in the story, so a restart forgets nothing. To R5 a cancellation is only a content
+/// that arrived first.
+///
+/// An opening allows any write for 30 s, and a PUT only until a key in its text is saved. A home
+/// that alone has a PUT therefore [holds back][#holdsBack] its votes. Such a key is then saved by
+/// the other two homes' pledges, and each logs the cancellation with its pledge.
+///
+/// It costs a keystroke two comparisons. For the node's thread.
+final class UndecidedWrites {
+  /// An opening that arrives gets this long whatever its date, since that is by another's clock.
+  private static final int LEAST_MILLIS = 10_000;
+
+  private static final class Write {
+    final AuthorProgress progress;
+    final PutPrecondition precondition;
+    final long overdueAtMillis;
+
+    /// Another home that has offered the transaction, and is still connected (R15).
+    @Nullable EditSender holder;
+
+    Write(AuthorProgress progress, PutPrecondition precondition, long overdueAtMillis) {
+      this.progress = progress;
+      this.precondition = precondition;
+      this.overdueAtMillis = overdueAtMillis;
+    }
+
+    boolean isOnlyOpened() {
+      return progress.applied() == PutField.DECIDING_STEP;
+    }
+  }
+
+  private final EditForwarder forwarder;
+  private final NodeContext context;
+  private final LoadedStory story;
+  private final StorySync sync;
+  private final CopyRules copyRules;
+  private final StoryReplica replica;
+  private Map<Author, Write> writes = Collections.emptyMap();
+  private @Nullable SectionSteps savedSteps;
+
+  UndecidedWrites(EditForwarder forwarder, FollowedStory followed, NodeContext context) {
+    this.forwarder = forwarder;
+    this.context = context;
+    story = followed.story();
+    sync = followed.sync();
+    copyRules = followed.copyRules();
+    replica = story.replica();
+    replica.allProgress().forEach(it -> follow(it, 0));
+  }
+
+  /// The replica has applied, saved or dropped steps of this author.
+  void onProgress(AuthorProgress progress) {
+    follow(progress, LEAST_MILLIS);
+  }
+
+  /// @param first begins a transaction that is about to be admitted
+  void onOffered(EditSender sender, Edit first) {
+    AuthorProgress progress = PutField.beginsWrite(first) ? replica.find(first.author()) : null;
+    if (progress == null) {
+      return;
+    }
+    onProgress(progress);
+    Write write = writes.get(progress.author);
+    if (write == null) {
+      return;
+    }
+    // Another home has voted for what it offers, so a cancellation means a dispute. That is needed
+    // only for a key that can have been saved without that home.
+    if (write.isOnlyOpened()
+        && (isOverdue(write)
+            || isOvertaken(
+                write, sender.isFromStorer() ? AuthorProgress::bound : AuthorProgress::applied))) {
+      cancel(write);
+    } else if (sender.isFromStorer()) {
+      write.holder = sender;
+    }
+  }
+
+  /// The cancellation reaches the disk with the pledge.
+  void onPledged() {
+    if (!writes.isEmpty()) {
+      List.copyOf(writes.values()).stream()
+          .filter(it -> it.isOnlyOpened() && isOvertaken(it, AuthorProgress::bound))
+          .forEach(this::cancel);
+    }
+  }
+
+  /// Whether this home must not yet vote for `author` or announce a pledge, because it may be the
+  /// only one with a PUT. Writes are exempt, or two homes with one each would wait for each other.
+  boolean holdsBack(Author author) {
+    return !writes.isEmpty()
+        && !writes.containsKey(author)
+        && writes.values().stream().anyMatch(this::isLonePut);
+  }
+
+  /// Whether this home will have to cancel a write, unless that is decided first.
+  boolean areAnyOpen() {
+    return story.isHome()
+        && !writes.isEmpty()
+        && writes.values().stream().anyMatch(this::mayBeCancelled);
+  }
+
+  boolean areAnyOverdue() {
+    return areAnyOpen() && writes.values().stream().anyMatch(this::isDueToBeCancelled);
+  }
+
+  void cancelOverdue() {
+    List.copyOf(writes.values()).stream().filter(this::isDueToBeCancelled).forEach(this::cancel);
+  }
+
+  /// Called each second. A quarantine changes no author's progress.
+  void sweep() {
+    if (!writes.isEmpty()) {
+      List.copyOf(writes.values()).forEach(it -> onProgress(it.progress));
+    }
+  }
+
+  void forget(EditSender sender) {
+    for (Write write : writes.values()) {
+      write.holder = write.holder == sender ? null : write.holder;
+    }
+  }
+
+  void onDropped() {
+    context.meters().add(Meter.UNDECIDED_WRITES, -writes.size());
+    writes = Collections.emptyMap();
+  }
+
+  private void follow(AuthorProgress progress, int leastMillis) {
+    if (progress.saved() > PutField.DECIDING_STEP || isDroppedForGood(progress)) {
+      if (!writes.isEmpty() && writes.remove(progress.author) != null) {
+        context.meters().add(Meter.UNDECIDED_WRITES, -1);
+      }
+    } else if (!story.isDropped() && !writes.containsKey(progress.author)) {
+      Edit opening =
+          progress.saved() == 0
+              ? progress.next().edit()
+              : replica.saved().firstEditOf(progress.author, 0, PutField.DECIDING_STEP);
+      PutPrecondition.in(opening)
+          .filter(this::isOfPresentLoss)
+          .ifPresent(it -> add(new Write(progress, it, overdueAt(opening, leastMillis))));
+    }
+  }
+
+  private boolean isDroppedForGood(AuthorProgress progress) {
+    return progress.applied() == 0
+        || (progress.applied() == PutField.DECIDING_STEP
+            && replica.quarantined().contains(progress.author));
+  }
+
+  private void add(Write write) {
+    writes = writes.isEmpty() ? new LinkedHashMap<>() : writes;
+    writes.put(write.progress.author, write);
+    context.meters().add(Meter.UNDECIDED_WRITES, 1);
+  }
+
+  private boolean isOfPresentLoss(PutPrecondition precondition) {
+    return !context.lastLossOf(story.id()).isAfter(precondition.loss());
+  }
+
+  private long overdueAt(Edit opening, int leastMillis) {
+    CausalStamp stamp = opening.stamp();
+    long ageMillis =
+        stamp == null ? 0 : context.clock().epochMillis() - (stamp.epochSeconds() + 1) * 1000;
+    return context.clock().nowMillis()
+        + Math.clamp(PutField.WRITE_MILLIS - ageMillis, leastMillis, PutField.WRITE_MILLIS);
+  }
+
+  private boolean isOverdue(Write write) {
+    return context.clock().nowMillis() >= write.overdueAtMillis;
+  }
+
+  private boolean isDueToBeCancelled(Write write) {
+    return isOverdue(write) && mayBeCancelled(write);
+  }
+
+  private boolean mayBeCancelled(Write write) {
+    return write.isOnlyOpened()
+        && !copyRules.refuses(write.progress.author)
+        && isOfPresentLoss(write.precondition);
+  }
+
+  private void cancel(Write write) {
+    Author author = write.progress.author;
+    if (!mayBeCancelled(write)) {
+      return;
+    } else if (sync.isCopying()) {
+      copyRules.refuseIfNeverSaved(author);
+      return;
+    }
+    Edit cancellation = PutField.cancellationOf(author);
+    replica.addUnsaved(cancellation, context.clock().nowMillis(), false);
+    forwarder.forwardSoon(List.of(cancellation));
+  }
+
+  private boolean isLonePut(Write write) {
+    AuthorProgress progress = write.progress;
+    return !write.precondition.sections().isEmpty()
+        && write.holder == null
+        // A cancellation is one step, and a transaction that changes a text has more.
+        && progress.applied() > PutField.DECIDING_STEP + 1
+        && Math.max(progress.bound(), progress.ballot().withTwoVotes()) <= PutField.DECIDING_STEP;
+  }
+
+  /// The steps that the PUT saw may be unsaved here, as after a restart, so all are counted.
+  ///
+  /// @param reach how many of an author's unsaved steps may have overtaken it
+  private boolean isOvertaken(Write write, ToIntFunction<AuthorProgress> reach) {
+    PutPrecondition put = write.precondition;
+    if (put.sections().isEmpty()) {
+      return false;
+    }
+    long saved = put.sections().stream().mapToLong(savedSteps()::in).sum();
+    return saved > put.steps()
+        || (unsavedSteps(put, reach) > 0
+            && saved + unsavedSteps(put, AuthorProgress::applied) > put.steps());
+  }
+
+  private long unsavedSteps(PutPrecondition put, ToIntFunction<AuthorProgress> reach) {
+    return replica.unsettled().stream()
+        .filter(it -> reach.applyAsInt(it) > it.saved())
+        .mapToLong(it -> savedSteps().addedBy(it.unsavedUpTo(reach.applyAsInt(it)), put.sections()))
+        .sum();
+  }
+
+  private SectionSteps savedSteps() {
+    if (savedSteps == null) {
+      savedSteps = new SectionSteps(replica.saved());
+    }
+    return savedSteps;
+  }
+}

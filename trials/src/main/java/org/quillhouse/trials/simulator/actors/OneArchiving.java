@@ -1,0 +1,35 @@
+package org.quillhouse.trials.simulator.actors;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.node.access.AccessPolicy;
+
+/// The orders of a cluster in which one story has been archived.
+public record OneArchiving(String archived, String successor) implements AccessPolicy.Archivings {
+  @Override
+  public @Nullable String successorOf(String story) {
+    return story.equals(archived) ? successor : null;
+  }
+
+  @Override
+  public boolean isFrozen(String story) {
+    return false;
+  }
+
+  @Override
+  public boolean isUnfinished(String story) {
+    return false;
+  }
+
+  @Override
+  public boolean isPurged(String story) {
+    return false;
+  }
+
+  @Override
+  public List<String> lineOf(String story) {
+    return story.equals(archived) || story.equals(successor)
+        ? List.of(successor, archived)
+        : List.of(story);
+  }
+}
