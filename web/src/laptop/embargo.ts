@@ -15,9 +15,8 @@ export function embargoOf(history: History): {
   isUnfinished: boolean;
 } {
   const noted = new Map<string, number>();
-  const conditions = new Map<Field["author"], string>();
+  const conditions = conditionsIn(history);
   for (const { author, value } of history.changesOf("embargo-note")) {
-    if (value.startsWith(FOLLOWS)) conditions.set(author, value.slice(FOLLOWS.length));
     const [, millis, id] = /^(\d{1,15}) (.*)$/s.exec(value) ?? [];
     if (author.user === "(embargo)" && id !== undefined)
       noted.set(id, Math.min(Number(millis), noted.get(id) ?? Infinity));
@@ -27,8 +26,8 @@ export function embargoOf(history: History): {
   /** The last change that counted, and those after it. */
   let current = new Set<string>();
   for (const change of history.changesOf("embargo")) {
-    const id = `${change.author.nonce}:${change.number}:${change.author.user}`;
-    const [millis, follows] = [noted.get(id), conditions.get(change.author)];
+    const id = idOf(change.author, change.number);
+    const [millis, follows] = [noted.get(id), conditions.get(id)];
     const isOvertaken = follows !== undefined && !current.has(follows);
     current.add(id);
     const [present, next] = [standing?.value ?? "", change.value];
@@ -40,6 +39,26 @@ export function embargoOf(history: History): {
     if (!isNoTime || !isTime(present)) standing = change;
   }
   return { standing, isUnfinished: isNoTime || isHalfTyped };
+}
+
+/** What each change that has a condition must follow. That is the next step of a script's write. */
+function conditionsIn(history: History): Map<string, string> {
+  const notes = history.changesOf("embargo-note").filter(({ value }) => value.startsWith(FOLLOWS));
+  const writes = notes.length === 0 ? [] : history.changesOf("put");
+  const ends = new Map(
+    writes
+      .filter((it) => it.number === 1)
+      .map((it) => [it.author, 1 + (it.stamp?.transactionSteps ?? 0)]),
+  );
+  return new Map(
+    notes
+      .filter(({ author, number }) => number > 2 && number < (ends.get(author) ?? 0))
+      .map(({ author, number, value }) => [idOf(author, number - 1), value.slice(FOLLOWS.length)]),
+  );
+}
+
+function idOf(author: Field["author"], number: number): string {
+  return `${author.nonce}:${number}:${author.user}`;
 }
 
 export function isEmbargoMarker({ name, value }: { name: string; value: string }): boolean {

@@ -3,6 +3,7 @@ import { expect, test } from "vitest";
 import { embargoOf } from "../../src/laptop/embargo";
 import { millisIn, timeIn } from "../../src/laptop/embargo-time";
 import { Author } from "../../src/text/edit/author";
+import { fieldEdit } from "../../src/text/edit/edit";
 import { Replica } from "../../src/text/replica";
 
 const NONCE = "0000000000000001";
@@ -40,9 +41,19 @@ test.each(shared("embargo-times.tsv"))("%s is the time %s", (value = "", time = 
 test.each(shared("embargo-changes.tsv"))("%s stands after %s, %s", (standing, ...values) => {
   const story = new Replica();
   for (const [i, value] of values.entries()) {
-    story.setField(Author.of(`user${i}`, NONCE), "embargo", value.replace(/^[*!]/, ""), 0);
-    if (value.startsWith("!"))
-      story.setField(Author.of(`user${i}`, NONCE), "embargo-note", `follows ${NONCE}:0:user0`, 0);
+    const author = Author.of(`user${i}`, NONCE);
+    const time = value.replace(/^[*!~]/, "");
+    if (value.startsWith("!")) {
+      const { stamp } = story.setField(author, "put", "", 0);
+      const saw = story.history
+        .changesOf("embargo")
+        .map(({ author, number }) => ({ author, number }));
+      const whole = { epochSeconds: stamp?.epochSeconds ?? 0, saw, transactionSteps: 3 };
+      story.apply(fieldEdit(author, 1, whole, "put", "wrote fields "));
+      story.apply(fieldEdit(author, 2, undefined, "embargo", time));
+      story.apply(fieldEdit(author, 3, undefined, "embargo-note", `follows ${NONCE}:0:user0`));
+    } else story.setField(author, "embargo", time, 0);
+    if (value.startsWith("~")) story.setField(author, "embargo-note", "follows nothing", 0);
     const note = `${Date.UTC(2030)} ${NONCE}:0:user${i}`;
     if (value.startsWith("*"))
       story.setField(Author.of("(embargo)", NONCE), "embargo-note", note, 0);

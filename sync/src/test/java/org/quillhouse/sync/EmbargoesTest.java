@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
@@ -30,15 +32,24 @@ class EmbargoesTest {
     var changes = new ArrayList<Edit.Field>();
     for (int i = 1; i < row.size(); i++) {
       String value = Objects.requireNonNullElse(row.getString(i), "");
+      var author = new Author("ana", i);
+      boolean isOfWrite = value.startsWith("!");
+      if (isOfWrite) {
+        var stamp = new CausalStamp(0, List.of());
+        changes.add(new Edit.Field(author, 0, stamp, PutField.NAME, ""));
+        changes.add(new Edit.Field(author, 1, stamp.covering(3), PutField.NAME, "wrote fields "));
+      }
       var change =
           new Edit.Field(
-              new Author("ana", i), 0, null, Embargoes.FIELD, value.replaceFirst("^[*!]", ""));
+              author, isOfWrite ? 2 : 0, null, Embargoes.FIELD, value.replaceFirst("^[*!~]", ""));
       changes.add(change);
       if (value.startsWith("*")) {
         changes.add(Embargoes.noteOn(change, i, NOTED_MILLIS));
-      } else if (value.startsWith("!")) {
+      } else if (value.startsWith("~")) {
+        changes.add(new Edit.Field(author, 1, null, Embargoes.NOTES, "follows nothing"));
+      } else if (isOfWrite) {
         Embargoes.conditionOn(changes.getFirst())
-            .forEach((name, it) -> changes.add(new Edit.Field(change.author(), 1, null, name, it)));
+            .forEach((name, it) -> changes.add(new Edit.Field(author, 3, null, name, it)));
       }
     }
 
