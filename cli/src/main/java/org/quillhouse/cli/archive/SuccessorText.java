@@ -11,10 +11,11 @@ import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Embargoes;
+import org.quillhouse.sync.NodeFields;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
@@ -27,12 +28,13 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.format.FormattedText;
 import org.quillhouse.text.format.Formatter;
+import org.quillhouse.text.format.Mark;
 import org.quillhouse.text.format.Restyle;
 import org.quillhouse.text.format.Span;
 import org.quillhouse.text.history.History;
 
 /// What an archived story hands to its successor: the words that show, their formatting and the
-/// editor's fields, with none of the history.
+/// fields, with none of the history.
 ///
 /// @param story the archived story
 /// @param epochSeconds the time of the successor's first edits
@@ -46,8 +48,9 @@ record SuccessorText(
     List<Span> spans,
     List<AccessRecord> access,
     boolean isEmbargoHalfTyped) {
-  private static final Set<String> FIELDS =
-      Set.of("slug", "byline", "dateline", "urgency", "embargo");
+  /// Their values name steps of the old story. The formatting is carried as spans.
+  private static final Set<String> LEFT_BEHIND = Set.of(Mark.FIELD, StoryState.FIELD);
+
   private static final int EDIT_CHARACTERS = 500_000;
   private static final int FAR_AHEAD_SECONDS = 60;
   private static final int MAX_STEM_LENGTH = 116;
@@ -69,8 +72,7 @@ record SuccessorText(
     }
     var fields = new TreeMap<String, String>();
     for (Edit.Field change : story.fieldChanges()) {
-      if ((FIELDS.contains(change.name()) || DeskFields.isOne(change.name()))
-          && change.end() <= keptSteps.applyAsInt(change.author())) {
+      if (isCarried(change.name()) && change.end() <= keptSteps.applyAsInt(change.author())) {
         fields.put(change.name(), change.value());
       }
     }
@@ -89,6 +91,12 @@ record SuccessorText(
         access,
         embargoes.contains(Embargoes.HALF_TYPED)
             && !stopsReleases(fields.getOrDefault("embargo", "")));
+  }
+
+  private static boolean isCarried(String field) {
+    return !LEFT_BEHIND.contains(field)
+        && !NodeFields.isOne(field)
+        && Section.ofField(field).isEmpty();
   }
 
   private static boolean stopsReleases(String embargo) {

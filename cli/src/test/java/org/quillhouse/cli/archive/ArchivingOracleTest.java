@@ -164,6 +164,22 @@ final class ArchivingOracleTest {
   }
 
   @Test
+  void aSuccessorHasEveryFieldButThoseThatNameStepsOfTheOldStory() throws Exception {
+    var story = new Replica();
+    var carried = Map.of("source", "urn:a:1", "source-status", "canceled", "mood", "grim");
+    var all = new HashMap<>(carried);
+    all.putAll(Map.of("put", "", "embargo-note", "follows nothing", "state", "ready"));
+    all.forEach((name, value) ->
+        cluster.story(ORIGIN).apply(story.setField(new Author("ana", 1), name, value, 1)));
+
+    String next = archive(() -> {}, false);
+
+    assertThat(cluster.story(next).fields())
+        .containsAllEntriesOf(carried)
+        .doesNotContainKeys("put", "embargo-note", "state");
+  }
+
+  @Test
   void aStoryTakesEditsAgainIfTheCommandIsKilledAfterItsFreeze() {
     new Target(() -> {}).freeze(ORIGIN);
     assertThat(takesEdits(ORIGIN)).isFalse();
