@@ -148,7 +148,10 @@ public final class AccessLists {
   /// Changes the list of a story that is not archived.
   ListChanges.Outcome change(String story, String user, ListChanges.Change change)
       throws InterruptedException, CoreBusyException {
-    return ListChanges.make(change, new ChangesOf(story, user, /* isForOpenStory= */ true));
+    ListChanges.Outcome outcome =
+        ListChanges.make(change, new ChangesOf(story, user, /* isForOpenStory= */ true));
+    archived.requireNotArchivedMeanwhile(story);
+    return outcome;
   }
 
   /// Gives a story that has just been archived the last record that was chosen before that. Whoever

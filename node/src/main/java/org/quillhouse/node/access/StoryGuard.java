@@ -42,7 +42,8 @@ public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories arch
       refuseIfArchived(request, action);
       try {
         ApiResponse response = answer(request, action, route, what);
-        if (action == UserAction.EDIT || action == UserAction.SHARE) {
+        // A change of the list looks for itself, as it waits for seconds after it is saved.
+        if (action == UserAction.EDIT) {
           archived.requireNotArchivedMeanwhile(request.name("story"));
         }
         return response;
