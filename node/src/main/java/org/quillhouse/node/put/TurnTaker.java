@@ -170,13 +170,12 @@ final class TurnTaker {
       Author rival = opening.author();
       boolean isRival =
           PutPrecondition.in(opening)
-              // One from before a loss may have landed, and laptops then bring it back.
-              .filter(it -> !it.sections().isEmpty() && !target.lastLoss().isAfter(it.loss()))
+              .filter(it -> !it.sections().isEmpty())
               .filter(it -> it.isOfImport() || write instanceof StoryImport)
               .isPresent();
       while (isRival
           && !rival.equals(own)
-          && isUndecided(rival, story)
+          && mayBeCancelled(rival, story)
           && isUndecided(own, story)) {
         if (own.compareTo(rival) < 0 || clock.millis() >= untilMillis) {
           story = cancel(rival);
@@ -218,8 +217,7 @@ final class TurnTaker {
   private History awaitEndOf(Turn.Taken turn) throws InterruptedException {
     long untilMillis = Math.min(turn.untilMillis(), clock.millis() + LONGEST_TURN_MILLIS);
     History story = target.read();
-    // A write from before a restore may have landed since the backup. Laptops then bring it back.
-    while (turn.cluster() == cluster && isUndecided(turn.author(), story)) {
+    while (turn.cluster() == cluster && mayBeCancelled(turn.author(), story)) {
       if (clock.millis() >= untilMillis) {
         return cancel(turn.author());
       }
@@ -227,6 +225,14 @@ final class TurnTaker {
       story = target.read();
     }
     return story;
+  }
+
+  /// A write from before a restore or a rebuild may have landed, and laptops then bring it back.
+  private boolean mayBeCancelled(Author write, History story) {
+    return isUndecided(write, story)
+        && PutPrecondition.in(story.firstEditOf(write, 0, PutField.DECIDING_STEP))
+            .filter(it -> !target.lastLoss().isAfter(it.loss()))
+            .isPresent();
   }
 
   private History cancel(Author write) throws InterruptedException {

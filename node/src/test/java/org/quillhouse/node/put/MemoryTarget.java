@@ -33,6 +33,7 @@ final class MemoryTarget {
   final Map<Part, Map<Integer, List<Turn>>> ledgers = new EnumMap<>(Part.class);
   int turnsALedger = WriteLog.TURNS_A_LEDGER;
   long nowMillis;
+  LossStamp lastLoss = LossStamp.NONE;
   Runnable duringPause = () -> {};
   Runnable beforePlan = () -> {};
   private int writes;
@@ -165,7 +166,7 @@ final class MemoryTarget {
 
     @Override
     public LossStamp lastLoss() {
-      return LossStamp.NONE;
+      return lastLoss;
     }
 
     @Override

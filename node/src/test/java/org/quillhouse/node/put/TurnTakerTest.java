@@ -33,6 +33,19 @@ class TurnTakerTest {
   private record Put(String user, int named, String tag, String text) {}
 
   @Test
+  void theNextWriteDoesNotCancelOneThatARebuildMayHaveLost() {
+    desk.statusOf(desk.put("robot", "Dead: 12"));
+    Replacement lost = desk.put("robot", "Dead: 13", desk.tag());
+    List<Edit> plan = desk.takeTurnAndDie(lost, MemoryTarget.CLUSTER, 0);
+    desk.lastLoss = new LossStamp(0, 1);
+
+    assertThat(desk.statusOf(desk.put("ana", "Dead: 12 so far", desk.tag()))).isEqualTo(200);
+
+    // A laptop returns it.
+    assertThat(desk.offer(plan).count(lost.author())).isEqualTo(plan.getLast().end());
+  }
+
+  @Test
   void eachTextIsWhatOneScriptSentAgainstTheTextBefore() {
     for (int seed = 0; seed < Integer.getInteger("seeds", 600); seed++) {
       desk = new MemoryTarget();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -248,6 +249,32 @@ class LateWriteTest {
     cluster.pass(10_000);
 
     assertThat(desk.replica().history().editsOf(WRITE, 1, 3)).isEqualTo(plan);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noHomeCancelsAWriteWhoseSecondStepALossHasTaken(boolean isRebuild) {
+    openBeforeAPut();
+    List<byte[]> opened = cluster.savedBatches("roll");
+    OpenStory script = scriptBeside(false);
+    script.take(planIn(script));
+    cluster.millisUntil(() -> script.unsaved() == 0);
+    cluster.pass(500);
+    scripts.forEach(it -> it.machine.offline());
+    ben.machine.offline();
+
+    if (isRebuild) {
+      cluster.rebuild(Map.of("roll", opened));
+    } else {
+      cluster.restore("roll", opened, true);
+    }
+    cluster.pass(40_000);
+    assertThat(savedText()).isEqualTo("Dead: 1");
+    cluster.pass(40_000);
+    ben.machine.online();
+    cluster.pass(10_000);
+
+    assertThat(savedText()).isEqualTo("Dead: 13");
   }
 
   @ParameterizedTest
