@@ -3,6 +3,7 @@ package org.quillhouse.sync.protocol;
 import java.util.List;
 import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Member;
+import org.quillhouse.text.history.Version;
 
 /// What a node asks of another outside any subscription: [Family#CLUSTER]. A field named
 /// `placement` is a [Placement#fingerprint].
@@ -63,8 +64,13 @@ public sealed interface ClusterRequest extends Request.FromNode {
     /// Those that follow `story` on the disk, or all if that is empty.
     record After(String story) implements Wanted {}
 
-    /// @param fromPlace the [StoredStory.Part#place] at which to begin in the first of them
-    record Named(List<String> stories, long fromPlace) implements Wanted {}
+    /// Each whole, unless it is [StoredStory.Extent#LARGE].
+    record Named(List<String> stories) implements Wanted {}
+
+    /// What one story has beyond the saved steps in `has`.
+    ///
+    /// @param fromPlace the [StoredStory.Part#place] at which to begin
+    record Lacking(String story, Version has, long fromPlace) implements Wanted {}
   }
 
   /// Asks an old home to record that the newest may reach `stage`, and to say

@@ -25,6 +25,7 @@ import org.quillhouse.sync.protocol.ClusterRequest.Wanted;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.history.Version;
 
 /// The tag and the fields of each [ClusterRequest].
 final class ClusterRequestCodec {
@@ -42,6 +43,10 @@ final class ClusterRequestCodec {
   private static final int MAKE_WAY = 43;
   private static final int ASK_FOR_NEWS = 60;
   private static final int FETCH_RANGE = 70;
+
+  private static final int WANTED_AFTER = 0;
+  private static final int WANTED_NAMED = 1;
+  private static final int WANTED_LACKING = 2;
 
   private ClusterRequestCodec() {}
 
@@ -113,14 +118,31 @@ final class ClusterRequestCodec {
   }
 
   private static void writeWanted(ByteWriter out, Wanted wanted) {
-    out.writeBoolean(wanted instanceof Wanted.Named);
     switch (wanted) {
-      case Wanted.After(String story) -> out.writeString(story);
-      case Wanted.Named(var stories, long fromPlace) -> {
+      case Wanted.After(String story) -> {
+        out.writeByte(WANTED_AFTER);
+        out.writeString(story);
+      }
+      case Wanted.Named(var stories) -> {
+        out.writeByte(WANTED_NAMED);
         writeList(out, stories, ByteWriter::writeString);
+      }
+      case Wanted.Lacking(String story, Version has, long fromPlace) -> {
+        out.writeByte(WANTED_LACKING);
+        out.writeString(story);
+        has.write(out);
         out.writeVarint(fromPlace);
       }
     }
+  }
+
+  private static Wanted readWanted(ByteReader in) {
+    return switch (in.readByte()) {
+      case WANTED_AFTER -> new Wanted.After(in.readString());
+      case WANTED_NAMED -> new Wanted.Named(readList(in, ByteReader::readString));
+      case WANTED_LACKING -> new Wanted.Lacking(in.readString(), Version.read(in), in.readVarint());
+      default -> throw new MalformedException("unknown kind of range");
+    };
   }
 
   static ClusterRequest read(int tag, ByteReader in) {
@@ -144,9 +166,7 @@ final class ClusterRequestCodec {
               in.readInt(),
               in.readVarint(),
               readShard(in),
-              in.readBoolean()
-                  ? new Wanted.Named(readList(in, ByteReader::readString), in.readVarint())
-                  : new Wanted.After(in.readString()),
+              readWanted(in),
               ValueCodecs.readBelow(in, Protocol.MAX_RANGE_BYTES + 1));
       case REGISTER ->
           new Register(

@@ -3,14 +3,19 @@ package org.quillhouse.sync.protocol;
 import java.util.List;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.history.Version;
 
 /// A story as it lies on a node's disk, or a stretch of it, for a [ClusterReply.Range].
 ///
 /// @param digest of the whole story
 /// @param parts its entries on that disk, in order, without its pledges
-public record StoredStory(String story, long digest, Extent extent, List<Part> parts) {
+/// @param omitted how far the edits go that were left out of those entries, since the asker has
+///   them
+/// @param nextPlace the [Part#place] from which to ask for more, if it is unfinished
+public record StoredStory(
+    String story, long digest, Extent extent, List<Part> parts, Version omitted, long nextPlace) {
   /// The most that [#write] adds to the id and the parts' bytes, in all and for each part.
-  private static final int HEADER_BYTES = 20;
+  private static final int HEADER_BYTES = 27;
 
   private static final int PART_HEADER_BYTES = 10;
 
@@ -22,7 +27,9 @@ public record StoredStory(String story, long digest, Extent extent, List<Part> p
     /// None, since it is being written or has an entry that no message can hold.
     BUSY,
     /// None, since the node has nothing of it, or knows its copy to be damaged.
-    MISSING
+    MISSING,
+    /// None, since it is not small. The asker should say how much it has of it.
+    LARGE
   }
 
   /// @param place what follows the story's id in the entry's key
@@ -32,8 +39,16 @@ public record StoredStory(String story, long digest, Extent extent, List<Part> p
     }
   }
 
+  public static StoredStory whole(String story, long digest, List<Part> parts) {
+    return new StoredStory(story, digest, Extent.TO_THE_END, parts, Version.EMPTY, 0);
+  }
+
+  public static StoredStory large(String story, long digest) {
+    return new StoredStory(story, digest, Extent.LARGE, List.of(), Version.EMPTY, 0);
+  }
+
   public static StoredStory none(String story, Extent why) {
-    return new StoredStory(story, 0, why, List.of());
+    return new StoredStory(story, 0, why, List.of(), Version.EMPTY, 0);
   }
 
   static StoredStory read(ByteReader in) {
@@ -41,7 +56,9 @@ public record StoredStory(String story, long digest, Extent extent, List<Part> p
         in.readString(),
         in.readLong(),
         ValueCodecs.readEnum(in, Extent.values()),
-        ValueCodecs.readList(in, _ -> new Part(in.readVarint(), in.readBytes())));
+        ValueCodecs.readList(in, _ -> new Part(in.readVarint(), in.readBytes())),
+        Version.read(in),
+        in.readVarint());
   }
 
   void write(ByteWriter out) {
@@ -55,9 +72,11 @@ public record StoredStory(String story, long digest, Extent extent, List<Part> p
           out.writeVarint(part.place());
           out.writeBytes(part.bytes());
         });
+    omitted.write(out);
+    out.writeVarint(nextPlace);
   }
 
-  /// A little more than [#write] writes.
+  /// A little more than [#write] writes, apart from the authors in `omitted`.
   public long sizeBytes() {
     long bytes = (long) HEADER_BYTES + story.length();
     for (Part part : parts) {

@@ -23,8 +23,8 @@ import org.quillhouse.sync.node.story.StoryCache;
 /// twentieth of copying them in memory, and almost none of it is on the node's thread, for which
 /// this class is.
 ///
-/// [ShardPasses] and [StoryFetches] choose what to ask for. Both ask over a [RangeLink], and give
-/// what comes to the [RangeWriter].
+/// [ShardPasses], [StoryFetches] and [LargeStoryFetches] choose what to ask for. All ask over a
+/// [RangeLink], and give what comes to the [RangeWriter].
 public final class RangeCopier {
   private final NodeContext context;
   private final StoryCache stories;
@@ -42,9 +42,11 @@ public final class RangeCopier {
       BiConsumer<Shard, String> onLogWritten) {
     this.context = context;
     this.stories = stories;
-    var writer = new RangeWriter(context, commit, stories, lastChangeTimes, onLogWritten);
+    var writer =
+        new RangeWriter(context, commit, stories, heapBudget, lastChangeTimes, onLogWritten);
     passes = new ShardPasses(context, writer, this::linkTo);
-    fetches = new StoryFetches(context, writer, this::linkTo, heapBudget);
+    var large = new LargeStoryFetches(context, writer, this::linkTo, heapBudget);
+    fetches = new StoryFetches(context, writer, this::linkTo, large);
   }
 
   /// See `Cluster.Owner.copyShard`.

@@ -13,7 +13,9 @@ import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.protocol.ClusterReply;
 import org.quillhouse.sync.protocol.ClusterRequest;
+import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.protocol.RequestCodec;
 import org.quillhouse.text.codec.MalformedException;
 
@@ -28,6 +30,9 @@ final class RangeLink implements Receiver {
 
   private static final int IDLE_MILLIS = 2_000;
 
+  /// The source ends a connection on which it hears nothing, however much it still has to send.
+  private static final int PING_MILLIS = 1_000;
+
   private record Question(Shard shard, Consumer<ClusterReply.Range> onAnswer, Runnable onFailure) {}
 
   private final Peer peer;
@@ -37,6 +42,7 @@ final class RangeLink implements Receiver {
   private long incarnation;
   private int lastId;
   private long silentMillis;
+  private long unsaidMillis;
 
   RangeLink(Peer peer, NodeContext context) {
     this.peer = peer;
@@ -60,6 +66,7 @@ final class RangeLink implements Receiver {
     }
     Connection open = connection == null ? dial() : connection;
     questions.put(++lastId, new Question(shard, onAnswer, onFailure));
+    unsaidMillis = 0;
     open.send(
         RequestCodec.encode(
             new ClusterRequest.FetchRange(
@@ -70,8 +77,11 @@ final class RangeLink implements Receiver {
   public void onMessage(byte[] message) {
     silentMillis = 0;
     try {
-      if (!(ReplyCodec.decode(message) instanceof ClusterReply.Range range
-          && questions.containsKey(range.id()))) {
+      Reply reply = ReplyCodec.decode(message);
+      if (reply instanceof Reply.Pong) {
+        return;
+      }
+      if (!(reply instanceof ClusterReply.Range range && questions.containsKey(range.id()))) {
         throw new MalformedException("not a range that was asked for");
       }
       Question question = questions.remove(range.id());
@@ -118,10 +128,19 @@ final class RangeLink implements Receiver {
                     || silentMillis >= (questions.isEmpty() ? IDLE_MILLIS : UNANSWERED_MILLIS)) {
                   hangUp();
                 } else {
+                  pingIfDue(dialled);
                   watch(dialled);
                 }
               }
             });
+  }
+
+  private void pingIfDue(Connection dialled) {
+    unsaidMillis += NodeContext.TICK_MILLIS;
+    if (unsaidMillis >= PING_MILLIS && !questions.isEmpty()) {
+      unsaidMillis = 0;
+      dialled.send(RequestCodec.encode(new Request.Ping(0)));
+    }
   }
 
   private void hangUp() {

@@ -65,22 +65,31 @@ public record RangeReader(NodeContext context, Cluster cluster, UnreadableStorie
     return switch (asked.wanted()) {
       case Wanted.After(String story) ->
           StoredStories.scan(disk, shards, asked.shard(), story, asked.maxBytes());
-      case Wanted.Named(var names, long fromPlace) ->
-          new StoredStories.Range(
-              StoredStories.read(disk, shards, names, fromPlace, asked.maxBytes()).stream()
-                  .map(it ->
-                      withheld.contains(it.story())
-                          ? StoredStory.none(it.story(), StoredStory.Extent.MISSING)
-                          : it)
-                  .toList(),
-              Optional.empty());
+      case Wanted.Named(var names) ->
+          without(withheld, StoredStories.read(disk, shards, names, asked.maxBytes()));
+      case Wanted.Lacking(String story, var has, long from) ->
+          without(
+              withheld,
+              List.of(StoredStories.readLacking(disk, shards, story, has, from, asked.maxBytes())));
     };
+  }
+
+  private static StoredStories.Range without(List<String> withheld, List<StoredStory> stories) {
+    return new StoredStories.Range(
+        stories.stream()
+            .map(it ->
+                withheld.contains(it.story())
+                    ? StoredStory.none(it.story(), StoredStory.Extent.MISSING)
+                    : it)
+            .toList(),
+        Optional.empty());
   }
 
   private static List<String> namesIn(Wanted wanted) {
     return switch (wanted) {
       case Wanted.After(String story) -> story.isEmpty() ? List.of() : List.of(story);
-      case Wanted.Named(var names, long _) -> names;
+      case Wanted.Named(var names) -> names;
+      case Wanted.Lacking lacking -> List.of(lacking.story());
     };
   }
 }

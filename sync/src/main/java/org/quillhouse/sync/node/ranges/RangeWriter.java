@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.node.cluster.Peer;
@@ -18,9 +19,12 @@ import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.sync.node.replica.LastChangeTimes;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.GroupCommit;
+import org.quillhouse.sync.node.storage.StoredStories;
 import org.quillhouse.sync.node.storage.StoryForm;
 import org.quillhouse.sync.node.storage.StoryMerge;
 import org.quillhouse.sync.node.storage.StoryMerge.NoWrite;
@@ -62,6 +66,7 @@ final class RangeWriter implements GroupCommit.Writer {
   private final NodeContext context;
   private final GroupCommit commit;
   private final StoryCache stories;
+  private final HeapBudget heapBudget;
   private final LastChangeTimes lastChangeTimes;
   private final BiConsumer<Shard, String> onLogWritten;
   private final Queue<Unwritten> queue = new ArrayDeque<>();
@@ -73,11 +78,13 @@ final class RangeWriter implements GroupCommit.Writer {
       NodeContext context,
       GroupCommit commit,
       StoryCache stories,
+      HeapBudget heapBudget,
       LastChangeTimes lastChangeTimes,
       BiConsumer<Shard, String> onLogWritten) {
     this.context = context;
     this.commit = commit;
     this.stories = stories;
+    this.heapBudget = heapBudget;
     this.lastChangeTimes = lastChangeTimes;
     this.onLogWritten = onLogWritten;
   }
@@ -101,8 +108,10 @@ final class RangeWriter implements GroupCommit.Writer {
         taken.add(story.story());
       }
     }
+    var loan = new HeapLoan(heapBudget);
     Runnable release =
         () -> {
+          loan.close();
           for (String story : taken) {
             reserved.remove(story);
             stories.release(story);
@@ -115,7 +124,7 @@ final class RangeWriter implements GroupCommit.Writer {
     var merge = new StoryMerge(context.shards(), context.checksum(), takesUnsaved);
     Predicate<String> isArchived = context.archivedStories();
     context.readInBulk(
-        disk -> mergeAll(disk, merge, isArchived, delivery),
+        disk -> mergeAll(disk, merge, isArchived, delivery, loan),
         outcomes -> {
           var writes = new LinkedHashMap<String, Write>();
           for (int i = 0; i < outcomes.size(); i++) {
@@ -186,21 +195,35 @@ final class RangeWriter implements GroupCommit.Writer {
   }
 
   private List<Outcome> mergeAll(
-      Disk.View disk, StoryMerge ofOpen, Predicate<String> isArchived, Delivery delivery) {
+      Disk.View disk, StoryMerge ofOpen, Predicate<String> isArchived, Delivery delivery, HeapLoan loan) {
     List<StoredStory> sent = delivery.stories();
     boolean hasNone = delivery.isOfAPass() && !sent.isEmpty() && hasNoneOf(disk, sent);
     int shard = delivery.shard().placement().shard();
     var outcomes = new ArrayList<Outcome>(sent.size());
+    long rewrittenBytes = 0;
     for (StoredStory story : sent) {
       if (context.shards().of(story.story()) != shard || story.digest() == 0) {
         outcomes.add(NoWrite.DAMAGED);
+      } else if (!tryBorrow(loan, rewrittenBytes + StoredStories.bytesToDecode(story))) {
+        outcomes.add(NoWrite.NOT_NOW);
       } else {
         // Only the story in memory can tell whether an edit came too late (R23).
         StoryMerge merge = isArchived.test(story.story()) ? ofOpen.ofSavedOnly() : ofOpen;
-        outcomes.add(hasNone ? merge.ontoNothing(story) : merge.onto(disk, story));
+        long keptBytes = rewrittenBytes;
+        LongPredicate hasRoomFor = bytes -> tryBorrow(loan, keptBytes + bytes);
+        outcomes.add(hasNone ? merge.ontoNothing(story) : merge.onto(disk, story, hasRoomFor));
+        if (outcomes.getLast() instanceof Write write) {
+          rewrittenBytes += Math.max(0, write.sizeBytes() - story.sizeBytes());
+        }
       }
     }
     return outcomes;
+  }
+
+  /// Small work is not counted, and work that needs more than its share must still be done.
+  private boolean tryBorrow(HeapLoan loan, long bytes) {
+    return bytes <= HeapBudget.SMALL_BYTES
+        || loan.tryGrowTo(Math.min(bytes, heapBudget.copyingBytes()));
   }
 
   /// One look at their whole stretch of keys, which in a refill is empty.

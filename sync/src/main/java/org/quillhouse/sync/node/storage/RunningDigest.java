@@ -13,6 +13,7 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.KnownSteps;
 import org.quillhouse.text.edit.Prerequisites;
+import org.quillhouse.text.history.Version;
 
 /// Adds up a story's edits, and keeps only how far each author has got.
 final class RunningDigest implements Batch.Taker, KnownSteps {
@@ -20,16 +21,26 @@ final class RunningDigest implements Batch.Taker, KnownSteps {
   private final Map<Author, int[]> counts = new HashMap<>();
   private final Consumer<Edit> each;
   private long digest;
+  private boolean hadRepeats;
 
   RunningDigest(Checksum checksum, Consumer<Edit> each) {
     this.each = each;
     this.checksum = checksum;
   }
 
+  /// Counts these steps as added, though the sum leaves them out.
+  void skip(Version steps) {
+    steps.forEach((author, count) -> counts.put(author, new int[] {count}));
+  }
+
+  /// Says whether all of the batch was new.
+  ///
   /// @throws MalformedException if it does not decode, or an edit comes before what it needs
-  void add(byte[] batch) {
+  boolean add(byte[] batch) {
+    hadRepeats = false;
     // A tail that was written in the middle of large pastes can have any weight.
     Batch.decode(batch, new AuthorTable(), Integer.MAX_VALUE, this);
+    return !hadRepeats;
   }
 
   void addQuarantine(Author quarantined) {
@@ -48,6 +59,10 @@ final class RunningDigest implements Batch.Taker, KnownSteps {
     return other.counts.entrySet().stream().allMatch(it -> count(it.getKey()) >= it.getValue()[0]);
   }
 
+  boolean covers(Version steps) {
+    return steps.stream().allMatch(it -> count(it.getKey()) >= it.getValue());
+  }
+
   long digest() {
     return digest;
   }
@@ -56,6 +71,7 @@ final class RunningDigest implements Batch.Taker, KnownSteps {
   public int take(EditReader in) {
     Edit edit = in.edit();
     ApplyResult result = Prerequisites.check(edit, this);
+    hadRepeats |= edit.number() < count(edit.author());
     if (result instanceof ApplyResult.Applied(Edit fresh)) {
       digest += checksum.of(fresh);
       each.accept(fresh);

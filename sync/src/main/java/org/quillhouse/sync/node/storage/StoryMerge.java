@@ -1,25 +1,24 @@
 package org.quillhouse.sync.node.storage;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout.Section;
 import org.quillhouse.sync.protocol.StoredStory;
-import org.quillhouse.sync.protocol.StoredStory.Part;
-import org.quillhouse.sync.protocol.ValueCodecs;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.Batch;
-import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Edit;
 
 /// Works out how a disk gets all that a source has of a story, from the two disks' bytes (R12). It
-/// builds no history, so it needs only the memory of those bytes. Any thread may call it.
+/// builds no history, and of this disk's own copy it keeps only the tail and the log in memory. Any
+/// thread may call it.
 ///
 /// The disk ends up with the longer of the two snapshots, and with a log of whatever else either
 /// had. So it loses no step, no pledge and no knowledge of what is saved, and it calls saved only
@@ -32,13 +31,23 @@ public record StoryMerge(Shards shards, Checksum checksum, boolean takesUnsaved)
   /// @param had the digest that the disk has until `changes` are made
   public record Write(
       List<Disk.Change> changes, long had, long digest, StoryForm form, Optional<ChangeTime> time)
-      implements Outcome {}
+      implements Outcome {
+    public long sizeBytes() {
+      return changes.stream()
+          .mapToLong(it -> it instanceof Disk.Put put ? put.value().length : 0)
+          .sum();
+    }
+  }
 
   public enum NoWrite implements Outcome {
     NOTHING_NEW,
     MUST_BE_LOADED,
     /// The source's bytes do not add up to their digest.
-    DAMAGED
+    DAMAGED,
+    /// Only what this disk lacked was sent, and more is needed to join it or to tell what is wrong.
+    MUST_COME_WHOLE,
+    /// There is no room for the work, or the source has not sent it all.
+    NOT_NOW
   }
 
   public StoryMerge ofSavedOnly() {
@@ -47,8 +56,10 @@ public record StoryMerge(Shards shards, Checksum checksum, boolean takesUnsaved)
 
   /// For a disk that has nothing of the story.
   public Outcome ontoNothing(StoredStory sent) {
-    Copy theirs = Copy.of(sent.parts(), sent.digest(), checksum);
-    if (theirs == null) {
+    StoryCopy theirs = StoryCopy.of(sent, checksum);
+    if (!sent.omitted().isEmpty()) {
+      return NoWrite.MUST_COME_WHOLE;
+    } else if (theirs == null) {
       return NoWrite.DAMAGED;
     } else if (theirs.hasQuarantine || (!theirs.log.isEmpty() && !takesUnsaved)) {
       return NoWrite.MUST_BE_LOADED;
@@ -59,42 +70,53 @@ public record StoryMerge(Shards shards, Checksum checksum, boolean takesUnsaved)
   }
 
   /// A [Write] holds only if nothing else has written the story since this call began.
-  public Outcome onto(Disk.View disk, StoredStory sent) {
+  ///
+  /// @param hasRoomFor says whether the work may take so many bytes in all, apart from `sent`
+  public Outcome onto(Disk.View disk, StoredStory sent, LongPredicate hasRoomFor) {
     String story = sent.story();
     long had = PackedStories.digestOf(disk, shards, story);
     if (had == sent.digest()) {
       return NoWrite.NOTHING_NEW;
     }
-    var parts = new ArrayList<Part>();
-    disk.read(
-        DiskLayout.storyPrefix(story),
-        entries -> {
-          entries.forEachRemaining(
-              it -> parts.add(new Part(DiskLayout.placeOf(it.key()), it.value())));
-          return parts;
-        });
-    if (parts.isEmpty() && had == 0) {
+    if (had == 0 && !disk.read(DiskLayout.storyPrefix(story), Iterator::hasNext)) {
       return ontoNothing(sent);
     }
-    Copy theirs = Copy.of(sent.parts(), sent.digest(), checksum);
+    boolean isWhole = sent.omitted().isEmpty();
+    StoryCopy theirs = StoryCopy.of(sent, checksum);
     if (theirs == null) {
-      return NoWrite.DAMAGED;
+      return isWhole ? NoWrite.DAMAGED : NoWrite.MUST_COME_WHOLE;
     }
-    // Loading finds this disk's own damage, and deals with it (R4).
-    Copy own = Copy.of(parts, had, checksum);
-    if (own == null || own.hasQuarantine || theirs.hasQuarantine) {
+    long[] onlyHere = {0};
+    var own = new StoryCopy(checksum, edit -> onlyHere[0] += checksumBeyond(theirs.all, edit));
+    try {
+      if (!disk.read(DiskLayout.storyPrefix(story), entries -> own.tryRead(entries, hasRoomFor))) {
+        return NoWrite.NOT_NOW;
+      }
+    } catch (MalformedException _) {
+      // Loading finds this disk's own damage, and deals with it (R4).
       return NoWrite.MUST_BE_LOADED;
     }
-    // The first content of each id counts, so the order matters only if an id has two.
+    if (own.all.digest() != had || own.hasQuarantine || theirs.hasQuarantine) {
+      return NoWrite.MUST_BE_LOADED;
+    } else if (!own.saved.covers(sent.omitted())) {
+      return NoWrite.MUST_COME_WHOLE;
+    }
+    // This disk's content of each id counts, so this adds up to theirs only if no id has two.
     long union = own.digestWith(theirs);
-    if (union != theirs.digestWith(own)) {
-      return NoWrite.MUST_BE_LOADED;
+    if (union - onlyHere[0] != sent.digest()) {
+      return isWhole ? NoWrite.MUST_BE_LOADED : NoWrite.MUST_COME_WHOLE;
     }
-    return union == had ? NoWrite.NOTHING_NEW : join(story, parts, own, theirs);
+    return union == had ? NoWrite.NOTHING_NEW : join(sent, own, theirs, union);
   }
 
-  private Outcome join(String story, List<Part> ownParts, Copy own, Copy theirs) {
-    Copy base = own.saved.covers(theirs.saved) ? own : theirs;
+  private long checksumBeyond(RunningDigest steps, Edit edit) {
+    int from = Math.max(edit.number(), steps.count(edit.author()));
+    return from < edit.end() ? checksum.of(edit.slice(from, edit.end())) : 0;
+  }
+
+  private Outcome join(StoredStory sent, StoryCopy own, StoryCopy theirs, long union) {
+    String story = sent.story();
+    StoryCopy base = own.saved.covers(theirs.saved) ? own : theirs;
     if (!base.saved.covers(own.saved)) {
       // Saved steps would go into the log, which takes ten times the memory when it is loaded.
       return NoWrite.MUST_BE_LOADED;
@@ -102,7 +124,7 @@ public record StoryMerge(Shards shards, Checksum checksum, boolean takesUnsaved)
     var fresh = new ArrayList<Edit>();
     RunningDigest sum = base.saved.fork(fresh::add);
     var log = new ArrayList<byte[]>();
-    for (Copy copy : List.of(own, theirs)) {
+    for (StoryCopy copy : List.of(own, theirs)) {
       for (byte[] batch : copy.log) {
         sum.add(batch);
         if (!fresh.isEmpty()) {
@@ -117,24 +139,27 @@ public record StoryMerge(Shards shards, Checksum checksum, boolean takesUnsaved)
     }
 
     var changes = new ArrayList<Disk.Change>();
-    for (Part part : ownParts) {
+    boolean isReplaced = base == theirs && sent.omitted().isEmpty();
+    for (long place : own.places) {
       boolean stays =
-          switch (DiskLayout.sectionAt(part.place()).orElseThrow()) {
-            case PAGE, TAIL -> base == own;
+          switch (DiskLayout.sectionAt(place).orElseThrow()) {
+            case PAGE, TAIL -> !isReplaced;
             // With no log, all that was pledged is saved.
             case PLEDGED -> !log.isEmpty();
             case LOG, CHANGED, QUARANTINED -> false;
           };
       if (!stays) {
-        changes.add(new Disk.Delete(DiskLayout.keyAt(story, part.place())));
+        changes.add(new Disk.Delete(DiskLayout.keyAt(story, place)));
       }
     }
-    if (base == theirs) {
+    if (isReplaced) {
       theirs.putSnapshot(story, changes);
+    } else if (base == theirs && !own.tryExtendSnapshot(story, theirs, changes)) {
+      return NoWrite.MUST_COME_WHOLE;
     }
     Optional<ChangeTime> time =
-        sum.digest() == theirs.all.digest() ? theirs.time : laterOf(own.time, theirs.time);
-    return finish(story, changes, log, own.all.digest(), sum.digest(), time);
+        union == sent.digest() ? theirs.time : laterOf(own.time, theirs.time);
+    return finish(story, changes, log, own.all.digest(), union, time);
   }
 
   private Write finish(
@@ -160,71 +185,5 @@ public record StoryMerge(Shards shards, Checksum checksum, boolean takesUnsaved)
             || (other.isPresent() && other.get().latestMillis() > one.get().latestMillis())
         ? other
         : one;
-  }
-
-  /// What one disk has of the story, with the sums of its snapshot and of all its edits.
-  private static final class Copy {
-    final List<Part> snapshot = new ArrayList<>(1);
-    final List<byte[]> log = new ArrayList<>(0);
-    final RunningDigest saved;
-    RunningDigest all;
-    Optional<ChangeTime> time = Optional.empty();
-    boolean hasQuarantine;
-
-    private Copy(Checksum checksum) {
-      saved = new RunningDigest(checksum, _ -> {});
-      all = saved;
-    }
-
-    /// Null unless the parts decode, apply in order and add up to `digest`. That was made from the
-    /// edits as they were first applied, so this finds damage from any cause. A story with a
-    /// quarantine is not checked, since none of it is taken.
-    static @Nullable Copy of(List<Part> parts, long digest, Checksum checksum) {
-      var copy = new Copy(checksum);
-      long lastPlace = -1;
-      try {
-        for (Part part : parts) {
-          if (part.place() <= lastPlace) {
-            return null;
-          }
-          lastPlace = part.place();
-          copy.add(part);
-        }
-      } catch (MalformedException _) {
-        return null;
-      }
-      return copy.hasQuarantine || copy.all.digest() == digest ? copy : null;
-    }
-
-    private void add(Part part) {
-      switch (DiskLayout.sectionAt(part.place())
-          .orElseThrow(() -> new MalformedException("not a section of a story"))) {
-        case PAGE, TAIL -> {
-          saved.add(part.bytes());
-          snapshot.add(part);
-        }
-        case LOG -> {
-          all = log.isEmpty() ? saved.fork(_ -> {}) : all;
-          all.add(part.bytes());
-          log.add(part.bytes());
-        }
-        case QUARANTINED -> hasQuarantine = true;
-        case CHANGED -> time = Optional.of(ValueCodecs.readTime(new ByteReader(part.bytes())));
-        case PLEDGED -> {}
-      }
-    }
-
-    /// The digest of this copy's steps, and of those that only `other` has.
-    long digestWith(Copy other) {
-      RunningDigest sum = all.fork(_ -> {});
-      other.snapshot.forEach(part -> sum.add(part.bytes()));
-      other.log.forEach(sum::add);
-      return sum.digest();
-    }
-
-    void putSnapshot(String story, List<Disk.Change> changes) {
-      snapshot.forEach(
-          part -> changes.add(new Disk.Put(DiskLayout.keyAt(story, part.place()), part.bytes())));
-    }
   }
 }

@@ -2,6 +2,7 @@ package org.quillhouse.sync.node.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -79,6 +80,53 @@ class StoryMergeTest {
     }
   }
 
+  /// The two disks got the authors' keys in different orders, and cut their pages elsewhere. In one
+  /// seed of three, one disk has another letter for one id.
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void onlyWhatTheDiskLacksIsSentAndItEndsWithAllThatEitherHad(long seed) {
+    var random = new SplittableRandom(seed);
+    String words = "The jury finds him not guilty";
+    int forged = random.nextInt(3 * words.length());
+    String rival =
+        forged < words.length()
+            ? new StringBuilder(words).replace(forged, forged + 1, "#").toString()
+            : words;
+    MemoryDisk source = pagedPartOf(random, words);
+    MemoryDisk own = pagedPartOf(random, rival);
+    MemoryDisk twin = own.copy();
+    Version has = own.load().saved().version();
+
+    StoredStory sent = StoredStories.readLacking(source, SHARDS, STORY, has, 0, Integer.MAX_VALUE);
+    var outcome = own.apply(new StoryMerge(SHARDS, CHECKSUM, true).onto(own, sent, _ -> true));
+
+    assertThat(sent.parts().stream().flatMap(it -> Batch.decode(it.bytes(), 1 << 20).stream()))
+        .allMatch(edit -> edit.number() >= has.count(edit.author()));
+    StoryReplica had = twin.load();
+    StoryReplica theirs = source.load();
+    StoryReplica merged = own.load();
+    assertThat(PackedStories.digestOf(own, SHARDS, STORY)).isEqualTo(merged.digest());
+    if (forged < Math.min(had.count(ANA), theirs.count(ANA))) {
+      assertThat(outcome).isIn(NoWrite.MUST_COME_WHOLE, NoWrite.MUST_BE_LOADED);
+    } else if (outcome instanceof StoryMerge.Write) {
+      assertThat(merged.saved().version()).isEqualTo(has.union(theirs.saved().version()));
+      assertThat(List.of(ANA, BEN))
+          .allMatch(it -> merged.count(it) == Math.max(had.count(it), theirs.count(it)));
+    } else {
+      assertThat(outcome).as("what a whole copy comes to").isEqualTo(twin.take(source, true));
+    }
+  }
+
+  @Test
+  void nothingIsDoneWithoutRoomForTheDisksOwnCopy() {
+    List<Edit> words = typed(ANA, "Guilty");
+    MemoryDisk own = disk(words.subList(0, 2), NONE);
+    StoredStory sent = disk(words, NONE).read().getFirst();
+
+    assertThat(new StoryMerge(SHARDS, CHECKSUM, true).onto(own, sent, _ -> false))
+        .isEqualTo(NoWrite.NOT_NOW);
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void aDamagedMessageIsRefusedOrGivesTheSameStory(long seed) {
@@ -94,7 +142,8 @@ class StoryMergeTest {
       if (ReplyCodec.decode(message) instanceof ClusterReply.Range range) {
         range.stories().stream()
             .filter(it -> it.story().equals(STORY))
-            .forEach(it -> own.apply(new StoryMerge(SHARDS, CHECKSUM, true).onto(own, it)));
+            .forEach(
+                it -> own.apply(new StoryMerge(SHARDS, CHECKSUM, true).onto(own, it, _ -> true)));
       }
     } catch (MalformedException _) {
       // The connection would end.
@@ -149,9 +198,10 @@ class StoryMergeTest {
     var parts = new ArrayList<StoredStory.Part>();
 
     StoredStory stretch;
+    long from = 0;
     do {
-      long from = parts.isEmpty() ? 0 : parts.getLast().place() + 1;
-      stretch = StoredStories.read(source, SHARDS, List.of(STORY, "next"), from, 1).getFirst();
+      stretch = StoredStories.readLacking(source, SHARDS, STORY, Version.EMPTY, from, 1);
+      from = stretch.nextPlace();
       assertThat(stretch.parts()).hasSize(1);
       parts.addAll(stretch.parts());
     } while (stretch.extent() == StoredStory.Extent.UNFINISHED);
@@ -169,6 +219,25 @@ class StoryMergeTest {
       log.addAll(keys.subList(saved, applied));
     }
     return disk(snapshot, log);
+  }
+
+  private static MemoryDisk pagedPartOf(SplittableRandom random, String anasWords) {
+    var disk = new MemoryDisk();
+    var unwritten =
+        List.of(
+            new ArrayDeque<>(typed(ANA, anasWords)),
+            new ArrayDeque<>(typed(BEN, "on all of the counts")));
+    for (Section section : List.of(Section.PAGE, Section.TAIL, Section.LOG)) {
+      int batches = section == Section.TAIL ? 1 : random.nextInt(section == Section.PAGE ? 8 : 3);
+      for (int index = 0; index < batches; index++) {
+        var batch = new ArrayList<Edit>();
+        for (int keys = random.nextInt(1, 8); keys > 0; keys--) {
+          Optional.ofNullable(unwritten.get(random.nextInt(2)).poll()).ifPresent(batch::add);
+        }
+        disk.put(section, index, Batch.pack(batch));
+      }
+    }
+    return disk.withDigest();
   }
 
   private static List<Edit> typed(Author author, String words) {
@@ -199,6 +268,12 @@ class StoryMergeTest {
       entries.put(DiskLayout.batch(STORY, section, index), value);
     }
 
+    MemoryDisk copy() {
+      var copy = new MemoryDisk();
+      copy.entries.putAll(entries);
+      return copy;
+    }
+
     MemoryDisk withDigest() {
       Disk.Put digest = DiskLayout.digest(SHARDS, STORY, load().digest());
       entries.put(digest.key(), digest.value());
@@ -220,12 +295,13 @@ class StoryMergeTest {
     }
 
     List<StoredStory> read() {
-      return StoredStories.read(this, SHARDS, List.of(STORY), 0, Integer.MAX_VALUE);
+      return StoredStories.read(this, SHARDS, List.of(STORY), Integer.MAX_VALUE);
     }
 
     StoryMerge.Outcome take(MemoryDisk source, boolean takesUnsaved) {
       return apply(
-          new StoryMerge(SHARDS, CHECKSUM, takesUnsaved).onto(this, source.read().getFirst()));
+          new StoryMerge(SHARDS, CHECKSUM, takesUnsaved)
+              .onto(this, source.read().getFirst(), _ -> true));
     }
 
     StoryMerge.Outcome apply(StoryMerge.Outcome outcome) {
