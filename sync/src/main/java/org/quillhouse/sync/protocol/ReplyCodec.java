@@ -75,17 +75,6 @@ public final class ReplyCodec {
 
   private ReplyCodec() {}
 
-  /// Readdresses a reply that was encoded for subscription 0, so that a broadcast is encoded only
-  /// once.
-  public static byte[] forSubscription(int subscriptionId, byte[] reply) {
-    var out = new ByteWriter();
-    begin(out, reply[0], subscriptionId);
-    byte[] head = out.toBytes();
-    byte[] whole = Arrays.copyOf(head, head.length + reply.length - 2);
-    System.arraycopy(reply, 2, whole, head.length, reply.length - 2);
-    return whole;
-  }
-
   public static byte[] encode(Reply reply) {
     return write(new ByteWriter(), reply).toBytes();
   }

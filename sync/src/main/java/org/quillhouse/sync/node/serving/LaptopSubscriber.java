@@ -20,6 +20,7 @@ import org.quillhouse.sync.node.returns.EditReturn;
 import org.quillhouse.sync.node.saving.LaptopSender;
 import org.quillhouse.sync.node.saving.VerifiedSteps;
 import org.quillhouse.sync.protocol.Need;
+import org.quillhouse.sync.protocol.Presence;
 import org.quillhouse.sync.protocol.ReplicationRequest;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
@@ -505,11 +506,17 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     session.chargeWritten(weight);
   }
 
-  /// The reader is charged for its size.
-  @Override
-  void sendShared(byte[] reply) {
+  /// Carets go after edits, so only to a laptop that has caught up and is keeping up.
+  boolean takesPresences() {
+    return state() == State.LIVE && session.isKeepingUp();
+  }
+
+  /// Returns the message's size, for which the reader is charged.
+  int sendPresences(List<Presence> presences) {
+    byte[] reply = context.encode(new Reply.Presences(id(), presences));
     session.charge(reply.length / 8);
-    super.sendShared(reply);
+    session.send(reply, true);
+    return reply.length;
   }
 
   @Override

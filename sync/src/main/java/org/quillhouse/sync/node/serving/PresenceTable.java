@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -12,7 +13,6 @@ import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.protocol.Presence;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
-import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.text.codec.MalformedException;
@@ -20,9 +20,10 @@ import org.quillhouse.text.codec.MalformedException;
 /// Who has a story open, and where their carets are. Nothing here is stored or promised.
 ///
 /// Updates take the same path as edits, from a laptop's node to the homes and on to their guests,
-/// but only five times a second. A node renews its own laptops now and then, and what nobody renews
-/// expires. Only a user's first few windows are shown, counting those that have lately closed, so
-/// that nobody can flood the others with updates.
+/// but only five times a second, and the [PresenceFeed] passes them on to laptops. A node renews
+/// its own laptops now and then, and what nobody renews expires. Only a user's first few windows
+/// are shown, counting those that have lately closed, so that nobody can flood the others with
+/// updates.
 public final class PresenceTable {
   private static final int FLUSH_MILLIS = 200;
   private static final int RENEW_MILLIS = 10_000;
@@ -49,10 +50,17 @@ public final class PresenceTable {
   private final Map<String, Integer> entriesOfUser = new HashMap<>();
   private final Map<Subscriber, Long> keysOfLaptops = new LinkedHashMap<>();
   private final Map<Long, Entry> forNodes = new LinkedHashMap<>();
-  private final Map<Long, Presence> forLaptops = new LinkedHashMap<>();
+  private final PresenceFeed forLaptops = new PresenceFeed();
+  private final Predicate<String> hasWritten;
   private final CoalescingTimer flushing;
 
-  PresenceTable(Audience audience, Upstreams upstreams, NodeContext context, Quotas quotas) {
+  PresenceTable(
+      Audience audience,
+      Upstreams upstreams,
+      NodeContext context,
+      Quotas quotas,
+      Predicate<String> hasWritten) {
+    this.hasWritten = hasWritten;
     this.audience = audience;
     this.upstreams = upstreams;
     this.context = context;
@@ -66,9 +74,10 @@ public final class PresenceTable {
     }
     Long key = keysOfLaptops.get(laptop);
     if (key == null) {
-      sendAll(laptop);
       key = context.random().nextLong();
       keysOfLaptops.put(laptop, key);
+      forLaptops.add(laptop, key);
+      flushing.runWithin(FLUSH_MILLIS);
     }
     Entry old = entries.get(key);
     int revision = old == null ? 0 : old.presence().revision() + 2;
@@ -87,7 +96,8 @@ public final class PresenceTable {
   /// that any renewal, which is even, overrules it.
   void onLeft(Subscriber subscriber) {
     Long key = keysOfLaptops.remove(subscriber);
-    if (subscriber instanceof LaptopSubscriber) {
+    if (subscriber instanceof LaptopSubscriber laptop) {
+      forLaptops.remove(laptop);
       Entry entry = key == null ? null : entries.get(key);
       if (entry != null) {
         revise(entry, 1, GONE);
@@ -103,7 +113,7 @@ public final class PresenceTable {
     present().stream().filter(Entry::isLocal).forEach(this::renew);
   }
 
-  void sendAll(Subscriber subscriber) {
+  void sendAll(NodeSubscriber subscriber) {
     send(subscriber, present().stream().map(Entry::presence).toList());
   }
 
@@ -158,8 +168,11 @@ public final class PresenceTable {
       forNodes.put(presence.key(), entry);
       flushing.runWithin(FLUSH_MILLIS);
     }
-    if (!Arrays.equals(
-        presence.presenceBytes(), old == null ? GONE : old.presence().presenceBytes())) {
+    boolean hasBegunToWrite =
+        forLaptops.isAmongOthers(presence.key()) && hasWritten.test(presence.user());
+    if (hasBegunToWrite
+        || !Arrays.equals(
+            presence.presenceBytes(), old == null ? GONE : old.presence().presenceBytes())) {
       tellLaptops(presence);
     }
   }
@@ -173,7 +186,7 @@ public final class PresenceTable {
   }
 
   private void tellLaptops(Presence presence) {
-    forLaptops.put(presence.key(), presence);
+    forLaptops.put(presence, hasWritten.test(presence.user()));
     flushing.runWithin(FLUSH_MILLIS);
   }
 
@@ -186,27 +199,15 @@ public final class PresenceTable {
     audience.nodes().stream()
         .filter(subscriber -> !subscriber.isFromHome())
         .forEach(guest -> send(guest, all));
-    if (!forLaptops.isEmpty()) {
-      byte[] news = encode(List.copyOf(forLaptops.values()));
-      keysOfLaptops.forEach((laptop, ownKey) -> {
-        if (forLaptops.containsKey(ownKey)) {
-          send(laptop, forLaptops.values().stream().filter(it -> it.key() != ownKey).toList());
-        } else {
-          laptop.sendShared(news);
-        }
-      });
-    }
     forNodes.clear();
-    forLaptops.clear();
-  }
-
-  private static void send(Subscriber subscriber, List<Presence> presences) {
-    if (!presences.isEmpty()) {
-      subscriber.sendShared(encode(presences));
+    if (forLaptops.send()) {
+      flushing.runWithin(FLUSH_MILLIS);
     }
   }
 
-  private static byte[] encode(List<Presence> presences) {
-    return ReplyCodec.encode(new Reply.Presences(0, presences));
+  private static void send(NodeSubscriber subscriber, List<Presence> presences) {
+    if (!presences.isEmpty()) {
+      subscriber.send(new Reply.Presences(subscriber.id(), presences));
+    }
   }
 }

@@ -136,7 +136,13 @@ public final class ServedStory {
 
   public PresenceTable presenceTable() {
     if (presenceTable == null) {
-      presenceTable = new PresenceTable(audience, upstreams, context, quotas);
+      presenceTable =
+          new PresenceTable(
+              audience,
+              upstreams,
+              context,
+              quotas,
+              user -> replica().usage().of(user).savedBytes() > 0);
     }
     return presenceTable;
   }

@@ -18,7 +18,6 @@ import org.quillhouse.sync.node.pacing.OfferQueue;
 import org.quillhouse.sync.node.replica.CatchUp;
 import org.quillhouse.sync.node.replica.ReceiptIssuer;
 import org.quillhouse.sync.protocol.Reply;
-import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.HoldBack;
 import org.quillhouse.text.edit.Author;
@@ -63,6 +62,9 @@ public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTa
 
     /// Whether so much is queued that no more edits should be sent.
     boolean isBehind();
+
+    /// Whether so little is queued that what is optional may be sent too.
+    boolean isKeepingUp();
 
     void remove(Subscriber subscriber);
   }
@@ -253,11 +255,6 @@ public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTa
 
   void send(Reply reply, boolean urgent) {
     session.send(context.encode(reply), urgent);
-  }
-
-  /// Sends a reply that was encoded once for many subscriptions.
-  void sendShared(byte[] reply) {
-    session.send(ReplyCodec.forSubscription(id, reply), true);
   }
 
   /// @param receipts null for a node, which is sent none
