@@ -195,7 +195,11 @@ final class RangeWriter implements GroupCommit.Writer {
   }
 
   private List<Outcome> mergeAll(
-      Disk.View disk, StoryMerge ofOpen, Predicate<String> isArchived, Delivery delivery, HeapLoan loan) {
+      Disk.View disk,
+      StoryMerge ofOpen,
+      Predicate<String> isArchived,
+      Delivery delivery,
+      HeapLoan loan) {
     List<StoredStory> sent = delivery.stories();
     boolean hasNone = delivery.isOfAPass() && !sent.isEmpty() && hasNoneOf(disk, sent);
     int shard = delivery.shard().placement().shard();
