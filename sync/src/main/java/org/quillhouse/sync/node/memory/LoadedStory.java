@@ -41,6 +41,7 @@ public final class LoadedStory {
   }
 
   private static final int PAGES_PER_SNAPSHOT = 8;
+  private static final int PAGES_TO_CATCH_UP = 3;
 
   private final String id;
   private final Shard shard;
@@ -267,6 +268,9 @@ public final class LoadedStory {
     meterUnsaved(replica.unsavedBytes());
     reservation.follow(replica);
     noteActivity();
+    if (log != null && log.holdsTooManySavedEdits()) {
+      catchUpWithSealing(log);
+    }
     if (pages.maySeal() && !sealedAny) {
       sealing.runWithin(1);
     }
@@ -307,6 +311,17 @@ public final class LoadedStory {
       if (log != null) {
         log.snapshot();
       }
+    }
+  }
+
+  /// Edits that come page after page would outrun [#seal], so each page that comes pays for a few.
+  private void catchUpWithSealing(StoryLog log) {
+    int left = PAGES_TO_CATCH_UP;
+    while (left > 0 && pages.maySeal() && pages.seal()) {
+      left--;
+    }
+    if (!pages.maySeal()) {
+      log.snapshot();
     }
   }
 

@@ -71,6 +71,15 @@ public final class MemoryQueue {
     tooLarge.remove(story);
   }
 
+  /// If the story was too large, it is read again.
+  public void forgetSizeOf(String story) {
+    if (tooLarge.remove(story) != null) {
+      entries.stream()
+          .filter(it -> it.story().equals(story))
+          .forEach(it -> it.reservation().forgetDenial());
+    }
+  }
+
   /// The stories for which this heap can never have room, each with about the heap that it needs.
   public Map<String, Long> tooLarge() {
     return Collections.unmodifiableMap(tooLarge);

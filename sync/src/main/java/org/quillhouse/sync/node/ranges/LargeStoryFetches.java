@@ -51,7 +51,7 @@ final class LargeStoryFetches {
   /// A story that differs on one source.
   ///
   /// @param generation of the shard, when the round asked for the story
-  /// @param digest the source's
+  /// @param digest the source's, or 0 if it is to be asked even for an equal copy
   /// @param done is told why this disk may still lack something, or else `NOTHING_NEW`
   record Job(
       Shard shard,
@@ -70,6 +70,10 @@ final class LargeStoryFetches {
     final List<StoredStory.Part> parts = new ArrayList<>();
     Version omitted = Version.EMPTY;
     long digest;
+
+    /// Pages never change, so the parts may still add up to the latest digest.
+    boolean hasChanged;
+
     long nextPlace;
     long bytes;
 
@@ -163,11 +167,11 @@ final class LargeStoryFetches {
     context.readInBulk(
         disk -> {
           long own = PackedStories.digestOf(disk, context.shards(), job.story());
-          if (own == job.digest()) {
+          if (own != 0 && own == job.digest()) {
             return Optional.<Gathered>empty();
           }
           return Optional.of(
-              begun != null && begun.ownDigest == own && begun.digest == job.digest()
+              begun != null && begun.ownDigest == own
                   ? begun
                   : gather(own, StoredStories.savedVersion(disk, job.story())));
         },
@@ -208,10 +212,9 @@ final class LargeStoryFetches {
     }
     job.shard().onClaim(job.source().name(), range.completeness());
     StoredStory stretch = range.stories().getFirst();
-    boolean hasChanged = gathered.digest != 0 && gathered.digest != stretch.digest();
     if (stretch.extent() == Extent.MISSING) {
       end(job, gathered, NoWrite.NOT_NOW);
-    } else if (stretch.extent() == Extent.BUSY || hasChanged) {
+    } else if (stretch.extent() == Extent.BUSY) {
       end(job, gathered, NoWrite.MUST_BE_LOADED);
     } else if (!tryAdd(gathered, stretch)) {
       end(job, gathered, NoWrite.NOT_NOW);
@@ -239,6 +242,7 @@ final class LargeStoryFetches {
   private boolean tryAdd(Gathered gathered, StoredStory stretch) {
     gathered.parts.addAll(stretch.parts());
     gathered.omitted = gathered.omitted.union(stretch.omitted());
+    gathered.hasChanged |= gathered.digest != 0 && gathered.digest != stretch.digest();
     gathered.digest = stretch.digest();
     gathered.nextPlace = stretch.nextPlace();
     gathered.bytes += stretch.sizeBytes();
@@ -267,7 +271,9 @@ final class LargeStoryFetches {
         left -> {
           NoWrite why = left.getOrDefault(job.story(), NoWrite.NOTHING_NEW);
           gathered.loan.close();
-          if (why == NoWrite.MUST_COME_WHOLE) {
+          if (gathered.hasChanged && (why == NoWrite.MUST_COME_WHOLE || why == NoWrite.DAMAGED)) {
+            end(job, NoWrite.MUST_BE_LOADED);
+          } else if (why == NoWrite.MUST_COME_WHOLE) {
             ask(job, gather(gathered.ownDigest, Version.EMPTY));
           } else {
             end(job, why);

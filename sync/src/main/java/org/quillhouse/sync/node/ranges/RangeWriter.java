@@ -9,8 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.quillhouse.sync.ChangeTime;
@@ -123,8 +125,15 @@ final class RangeWriter implements GroupCommit.Writer {
         delivery.shard().takesUnsavedFrom(delivery.source().name(), delivery.claim());
     var merge = new StoryMerge(context.shards(), context.checksum(), takesUnsaved);
     Predicate<String> isArchived = context.archivedStories();
+    Set<String> unloadable = stories.unloadable().keySet();
+    Function<String, StoryMerge> merges =
+        story -> {
+          // Only the story in memory can tell whether an edit came too late (R23).
+          StoryMerge own = isArchived.test(story) ? merge.ofSavedOnly() : merge;
+          return unloadable.contains(story) ? own.shorteningLog() : own;
+        };
     context.readInBulk(
-        disk -> mergeAll(disk, merge, isArchived, delivery, loan),
+        disk -> mergeAll(disk, merges, delivery, loan),
         outcomes -> {
           var writes = new LinkedHashMap<String, Write>();
           for (int i = 0; i < outcomes.size(); i++) {
@@ -180,6 +189,10 @@ final class RangeWriter implements GroupCommit.Writer {
     writes.forEach((story, write) -> {
       shard.digests().change(story, write.had(), write.digest());
       shard.digests().setForm(story, write.form());
+      stories.onCopied(story);
+      if (write.had() == write.digest()) {
+        return;
+      }
       lastChangeTimes.note(story, epochMillis);
       if (write.form() != StoryForm.QUIET) {
         onLogWritten.accept(shard, story);
@@ -195,11 +208,7 @@ final class RangeWriter implements GroupCommit.Writer {
   }
 
   private List<Outcome> mergeAll(
-      Disk.View disk,
-      StoryMerge ofOpen,
-      Predicate<String> isArchived,
-      Delivery delivery,
-      HeapLoan loan) {
+      Disk.View disk, Function<String, StoryMerge> merges, Delivery delivery, HeapLoan loan) {
     List<StoredStory> sent = delivery.stories();
     boolean hasNone = delivery.isOfAPass() && !sent.isEmpty() && hasNoneOf(disk, sent);
     int shard = delivery.shard().placement().shard();
@@ -211,8 +220,7 @@ final class RangeWriter implements GroupCommit.Writer {
       } else if (!tryBorrow(loan, rewrittenBytes + StoredStories.bytesToDecode(story))) {
         outcomes.add(NoWrite.NOT_NOW);
       } else {
-        // Only the story in memory can tell whether an edit came too late (R23).
-        StoryMerge merge = isArchived.test(story.story()) ? ofOpen.ofSavedOnly() : ofOpen;
+        StoryMerge merge = merges.apply(story.story());
         long keptBytes = rewrittenBytes;
         LongPredicate hasRoomFor = bytes -> tryBorrow(loan, keptBytes + bytes);
         outcomes.add(hasNone ? merge.ontoNothing(story) : merge.onto(disk, story, hasRoomFor));

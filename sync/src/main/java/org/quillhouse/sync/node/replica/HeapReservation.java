@@ -130,6 +130,12 @@ public final class HeapReservation {
     heapBudget.setAside(deniedBytes);
   }
 
+  /// The story has changed on disk, and may need less than was denied.
+  public void forgetDenial() {
+    deniedBytes = 0;
+    unsavedBytes = 0;
+  }
+
   /// Asks again for what was last denied, and says whether nothing is lacking now.
   public boolean tryAgain() {
     hasWaited = true;

@@ -27,6 +27,9 @@ import org.quillhouse.text.edit.Edit;
 public final class StoryLog implements GroupCommit.Writer {
   private static final int MAX_ADDITIONS = 2048;
 
+  /// So many take 8 MB when they are loaded, and a log may hold as many again that are unsaved.
+  private static final int MAX_SAVED_EDITS = 20_000;
+
   public interface Listener {
     /// This node's disk now has these authors this far, and these pledges.
     void onDurable(List<Vote> reached, List<Vote> pledged);
@@ -51,6 +54,10 @@ public final class StoryLog implements GroupCommit.Writer {
   private int pagesWritten;
   private long durableDigest;
   private long unwrittenBytes;
+
+  /// About how many edits the log holds, or soon will.
+  private long loggedEdits;
+
   private boolean unwrittenChangesState;
   private boolean snapshotWanted;
   private boolean isLeaving;
@@ -80,10 +87,12 @@ public final class StoryLog implements GroupCommit.Writer {
     this.records = new LogRecords(story, loaded);
     this.pagesWritten = loaded.pages().size();
     this.durableDigest = loaded.replica().digest();
+    this.loggedEdits = replica.usage().mostUnsavedEdits();
   }
 
   public void append(MeasuredParts parts) {
     unwritten.add(parts);
+    loggedEdits += parts.edits().size();
     unwrittenChangesState |= parts.mayChangeState();
     authors.include(replica.get(parts.edits().getFirst().author()));
     unwrittenBytes += parts.weight();
@@ -109,6 +118,14 @@ public final class StoryLog implements GroupCommit.Writer {
   /// Whether a restart would find every quarantine, and nothing that has been set aside.
   public boolean hasDisputesOnDisk() {
     return disputesOnDisk == disputes;
+  }
+
+  /// Whether a snapshot is overdue. A log is loaded as unsaved edits, which take twenty times the
+  /// memory of saved ones, so a story with too long a log could never be loaded again. A snapshot
+  /// writes the unsaved edits again, so it waits until those are the smaller part.
+  public boolean holdsTooManySavedEdits() {
+    long unsavedEdits = replica.usage().mostUnsavedEdits();
+    return !snapshotWanted && loggedEdits - unsavedEdits > Math.max(MAX_SAVED_EDITS, unsavedEdits);
   }
 
   public void snapshot() {
@@ -208,6 +225,7 @@ public final class StoryLog implements GroupCommit.Writer {
 
   private void gatherSnapshot(List<Disk.Change> changes) {
     snapshotWanted = false;
+    loggedEdits = replica.usage().mostUnsavedEdits();
     for (; pagesWritten < pages.size(); pagesWritten++) {
       changes.add(put(Section.PAGE, pagesWritten, pages.get(pagesWritten).batch()));
     }

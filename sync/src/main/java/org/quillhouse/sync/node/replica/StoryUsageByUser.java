@@ -94,6 +94,11 @@ public final class StoryUsageByUser {
     users.forEach((user, account) -> each.accept(user, account.savedBytes));
   }
 
+  /// At least the number of unsaved edits, and more if they are long.
+  long mostUnsavedEdits() {
+    return total.unsavedBytes / UNSAVED_OBJECTS_BYTES;
+  }
+
   /// Counts `user`'s part of a page.
   void addPacked(String user, long bytes) {
     account(user).savedBytes += bytes;

@@ -134,7 +134,11 @@ public final class StoredStories {
               }
               return new StoredStory(id, digest, Extent.TO_THE_END, parts, Version.of(omitted), 0);
             });
-    return PackedStories.digestOf(disk, shards, id) == digest
+    // Typing leaves the pages as they are, so it must not keep a long story from coming.
+    boolean isOnlyPages =
+        story.extent() == Extent.UNFINISHED
+            && DiskLayout.sectionAt(story.nextPlace()).equals(Optional.of(Section.PAGE));
+    return isOnlyPages || PackedStories.digestOf(disk, shards, id) == digest
         ? story
         : StoredStory.none(id, Extent.BUSY);
   }

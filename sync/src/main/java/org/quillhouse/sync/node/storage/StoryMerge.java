@@ -25,7 +25,9 @@ import org.quillhouse.text.edit.Edit;
 /// what one of the two did. Anything that smacks of a dispute is left to the story in memory.
 ///
 /// @param takesUnsaved whether this home may now log the source's unsaved steps (R5)
-public record StoryMerge(Shards shards, Checksum checksum, boolean takesUnsaved) {
+/// @param shortensLog whether a longer snapshot is worth writing though it brings no new step
+public record StoryMerge(
+    Shards shards, Checksum checksum, boolean takesUnsaved, boolean shortensLog) {
   public sealed interface Outcome {}
 
   /// @param had the digest that the disk has until `changes` are made
@@ -50,8 +52,16 @@ public record StoryMerge(Shards shards, Checksum checksum, boolean takesUnsaved)
     NOT_NOW
   }
 
+  public StoryMerge(Shards shards, Checksum checksum, boolean takesUnsaved) {
+    this(shards, checksum, takesUnsaved, /* shortensLog= */ false);
+  }
+
   public StoryMerge ofSavedOnly() {
-    return new StoryMerge(shards, checksum, /* takesUnsaved= */ false);
+    return new StoryMerge(shards, checksum, /* takesUnsaved= */ false, shortensLog);
+  }
+
+  public StoryMerge shorteningLog() {
+    return new StoryMerge(shards, checksum, takesUnsaved, /* shortensLog= */ true);
   }
 
   /// For a disk that has nothing of the story.
@@ -75,7 +85,7 @@ public record StoryMerge(Shards shards, Checksum checksum, boolean takesUnsaved)
   public Outcome onto(Disk.View disk, StoredStory sent, LongPredicate hasRoomFor) {
     String story = sent.story();
     long had = PackedStories.digestOf(disk, shards, story);
-    if (had == sent.digest()) {
+    if (had == sent.digest() && !shortensLog) {
       return NoWrite.NOTHING_NEW;
     }
     if (had == 0 && !disk.read(DiskLayout.storyPrefix(story), Iterator::hasNext)) {
@@ -106,7 +116,8 @@ public record StoryMerge(Shards shards, Checksum checksum, boolean takesUnsaved)
     if (union - onlyHere[0] != sent.digest()) {
       return isWhole ? NoWrite.MUST_BE_LOADED : NoWrite.MUST_COME_WHOLE;
     }
-    return union == had ? NoWrite.NOTHING_NEW : join(sent, own, theirs, union);
+    boolean isNew = union != had || (shortensLog && !own.saved.covers(theirs.saved));
+    return isNew ? join(sent, own, theirs, union) : NoWrite.NOTHING_NEW;
   }
 
   private long checksumBeyond(RunningDigest steps, Edit edit) {
