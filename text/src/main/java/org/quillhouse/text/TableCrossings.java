@@ -115,19 +115,37 @@ public final class TableCrossings {
     return tables.stream().map(crossings::judge).filter(it -> !it.steps.isEmpty()).toList();
   }
 
-  /// Whether a table that the range touches has a column step which the author of `step` had not
-  /// seen on taking it. Cells that were planned then would stand under the wrong headings now.
+  /// Whether a table that the range touches has a change of columns which the author of `step` had
+  /// not seen on taking it. Cells that were planned then would stand under the wrong headings now.
   public static boolean haveColumnsChanged(TextSnapshot story, int from, int to, Id step) {
     var crossings = new TableCrossings(story, List.of(), WORK);
-    List<Touch> columnSteps = new ArrayList<>();
-    TableSteps.touching(story, from, to)
-        .forEach(table -> sortTabSteps(table, columnSteps, new ArrayList<>()));
+    List<Touch> columnSteps =
+        TableSteps.touching(story, from, to).stream()
+            .flatMap(table -> changesOfColumns(table).stream())
+            .toList();
     return story.frozenLogs().stream()
         .filter(log -> log.author.equals(step.author()) && step.number() < log.count())
         .map(log -> new Action(log, step.number(), crossings.search.lamport(log, step.number())))
         .anyMatch(then ->
             crossings.inOrder(columnSteps, List.of()).stream()
                 .anyMatch(it -> crossings.workLeft < 0 || !crossings.isShownBySearch(then, it)));
+  }
+
+  /// The column steps of the headings, and of each transaction that has some in two rows. Any
+  /// others only pad or mend one row.
+  private static List<Touch> changesOfColumns(Table table) {
+    List<Touch> changes = new ArrayList<>();
+    Map<Long, Integer> firstRows = new HashMap<>();
+    for (int row = 0; row < table.rows().size(); row++) {
+      List<Touch> steps = new ArrayList<>();
+      sortTabSteps(table, row, steps, new ArrayList<>());
+      for (Touch touch : steps) {
+        if (firstRows.merge(key(touch.log(), touch.last()), row, Math::min) < row || row == 0) {
+          changes.add(touch);
+        }
+      }
+    }
+    return changes;
   }
 
   private Unsettled judge(Table table) {
@@ -145,8 +163,10 @@ public final class TableCrossings {
     Set<Action> crossed = new HashSet<>();
     List<Touch> onTabs = new ArrayList<>();
     List<Touch> columnSteps = new ArrayList<>();
-    table.rows().forEach(row -> cross(stepsOf(row).toList(), List.of(), crossed));
-    sortTabSteps(table, columnSteps, onTabs);
+    for (int row = 0; row < table.rows().size(); row++) {
+      cross(stepsOf(table.rows().get(row)).toList(), List.of(), crossed);
+      sortTabSteps(table, row, columnSteps, onTabs);
+    }
     if (!columnSteps.isEmpty()) {
       cross(columnSteps, onTabs, crossed);
     }
@@ -175,16 +195,10 @@ public final class TableCrossings {
     return Stream.concat(row.opening.stream(), row.inside.stream());
   }
 
-  private static void sortTabSteps(Table table, List<Touch> columnSteps, List<Touch> otherSteps) {
-    List<Line> rows = table.rows();
-    for (int index = 0; index < rows.size(); index++) {
-      Line next = index + 1 < rows.size() ? rows.get(index + 1) : table.below();
-      sortTabSteps(rows.get(index), next, columnSteps, otherSteps);
-    }
-  }
-
   private static void sortTabSteps(
-      Line row, Line next, List<Touch> columnSteps, List<Touch> otherSteps) {
+      Table table, int index, List<Touch> columnSteps, List<Touch> otherSteps) {
+    Line row = table.rows().get(index);
+    Line next = index + 1 < table.rows().size() ? table.rows().get(index + 1) : table.below();
     Set<Long> onBreaks =
         Stream.concat(stepsOf(row), next.opening.stream())
             .filter(it -> it.isOnBreak() && it.transaction() >= 0)
