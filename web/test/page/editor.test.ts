@@ -86,7 +86,7 @@ test("after a great deal of others' typing, one undo takes back my last edit and
     const changes = Array.from({ length: 25_000 }, (_, at) => ({ from: 200 + at, insert: "x" }));
     const annotations = [Transaction.remote.of(true), Transaction.addToHistory.of(false)];
     dispatch(state.update({ changes, annotations }));
-    const divider = dividerIfDue(state);
+    const divider = dividerIfDue(state, Date.now() + 1_000);
     expect(divider).toBeDefined();
     dispatch(state.update(divider ?? {}));
   }
@@ -97,6 +97,27 @@ test("after a great deal of others' typing, one undo takes back my last edit and
 
   redoMine({ state, dispatch });
   expect(state.doc.toString() === before).toBe(true);
+});
+
+test("a word that is typed while a great deal of others' typing arrives is undone whole", () => {
+  let state = EditorState.create({ doc: "-".repeat(30_000), extensions: myHistory });
+  const dispatch = (transaction: Transaction) => {
+    state = transaction.state;
+  };
+  const changes = Array.from({ length: 25_000 }, (_, at) => ({ from: 200 + at, insert: "x" }));
+  const annotations = [Transaction.remote.of(true), Transaction.addToHistory.of(false)];
+  for (const [at, insert] of [..."w10"].entries()) {
+    const time = Transaction.time.of(1_000 + 100 * at);
+    const key = { changes: { from: at, insert }, annotations: time, userEvent: "input.type" };
+    dispatch(state.update(key));
+    if (at === 1) dispatch(state.update({ changes, annotations }));
+    const divider = dividerIfDue(state, 1_050 + 100 * at);
+    if (divider) dispatch(state.update(divider));
+  }
+
+  undoMine({ state, dispatch });
+
+  expect(state.sliceDoc(0, 3)).toBe("---");
 });
 
 test("an editor for which no state can be made is hidden, and says so", async () => {

@@ -111,7 +111,9 @@ export class PartialUndo {
     const firstOwn = (author: Author) => (this.#others.has(author) ? Infinity : first(author));
     const places = [...skipped].map((part) => {
       const { from, to } = later.surroundingsOf(part);
-      return doc.sliceString(from, to).trim() || putBackBy(part).trim();
+      const [there, putBack] = [doc.sliceString(from, to).trim(), putBackBy(part)];
+      // Where deleted cells were, the words of other cells stand.
+      return (putBack.includes("\t") && putBack.trim()) || there || putBack.trim();
     });
     for (const part of skipped)
       for (const steps of stepsOn(text, later.surroundingsOf(part), firstOwn))

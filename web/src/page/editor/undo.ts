@@ -22,6 +22,8 @@ import { redraw } from "./unreported-selection";
 /** About half a minute of the busiest story. */
 const CHANGES_BETWEEN_DIVIDERS = 20_000;
 const MAX_STEPS = 1_000;
+/** Keys that come closer together than this are one step. */
+const PAUSE_MILLIS = 500;
 
 /**
  * An empty undo step. CodeMirror accumulates all remote changes in a mapping on the newest step,
@@ -42,7 +44,18 @@ const changesSinceDivider = StateField.define<number>({
   },
 });
 
-export function dividerIfDue(state: EditorState): TransactionSpec | undefined {
+/** When the user last edited. */
+const editMillis = StateField.define<number>({
+  create: () => 0,
+  update: (millis, transaction) =>
+    transaction.docChanged && !transaction.annotation(Transaction.remote)
+      ? (transaction.annotation(Transaction.time) ?? millis)
+      : millis,
+});
+
+/** It waits for a pause, since it would cut a word that is being typed into two steps. */
+export function dividerIfDue(state: EditorState, nowMillis: number): TransactionSpec | undefined {
+  if (nowMillis - state.field(editMillis) < PAUSE_MILLIS) return undefined;
   const due = state.field(changesSinceDivider) >= CHANGES_BETWEEN_DIVIDERS;
   if (!due || undoDepth(state) + redoDepth(state) === 0) return undefined;
   return { effects: divider.of(null), annotations: isolateHistory.of("full") };
@@ -102,13 +115,14 @@ export function nextReversal(state: EditorState, direction: Direction): Transact
 
 /** Undo and redo of the user's own edits only. Their positions are mapped over others' changes. */
 export const myHistory: Extension = [
-  history({ minDepth: MAX_STEPS }),
+  history({ minDepth: MAX_STEPS, newGroupDelay: PAUSE_MILLIS }),
+  editMillis,
   changesSinceDivider,
   keptSizes,
   invertedEffects.of(({ effects }) => effects.filter((effect) => effect.is(divider))),
   ViewPlugin.define((view) => {
     setInterval(() => {
-      const due = dividerIfDue(view.state);
+      const due = dividerIfDue(view.state, Date.now());
       if (due) redraw(view, due);
     }, 1_000);
     return {};
