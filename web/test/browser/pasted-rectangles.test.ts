@@ -46,6 +46,10 @@ const CLIPBOARDS: Record<string, (block: Grid) => Record<string, string>> = {
     "text/html": tableOf(block, "&nbsp;"),
   }),
   "HTML alone": (block) => ({ "text/html": tableOf(block) }),
+  "Sheets, as plain text": (block) => ({
+    // With no line break at its end, an empty last cell of a column could not be told from none.
+    "text/plain": plainOf(block, "\n").replace(/\n$/, "\n\n"),
+  }),
   "plain text alone": (block) => ({ "text/plain": `${plainOf(block, "\r\n")}\r\n` }),
 };
 
@@ -99,6 +103,7 @@ test.each([
   ["a caption", "<table><caption>Final</caption><tr><td>1<td>2</table>", "Final\n1\t2", "other"],
   ["two tables", "<table><tr><td>1<td>2</table><table><tr><td>3<td>4</table>", "", "other"],
   ["a first row that is cut short", "<table><tr><td>1<tr><td>2<td>3</table>", "", "middle"],
+  ["a last row that is cut short", "<table><tr><td>1<td>2<tr><td>3</table>", "", "middle"],
   ["a row that the HTML lacks", "<table><tr><td>1<tr><td>3</table>", "1\n2\n3\n", "other"],
   ["a figure that the text lacks", "<table><tr><td>1<tr><td>2<tr><td>3</table>", "1\n3", "read"],
   ["two lines of prose", "", "A recount is on.\nMore at six.", "paragraphs"],
@@ -118,6 +123,8 @@ test.each([
 test("a cell that is copied here, or a bare figure, replaces a cell, and other words join it", async () => {
   const ana = await withTable();
   await clickCell(ana, 1, 1);
+  await ana.paste('"1\n2"');
+  await hasRows(ROWS.replace("12,400", "1 / 2"));
   await ana.paste("999");
   await ana.paste(" (recount)");
   await clickCell(ana, 2, 2);

@@ -2,7 +2,7 @@ import { afterEach, expect, test } from "vitest";
 import { PROSE, TABLE, UndoOracle, type Writer } from "../page/support/undo-oracle";
 import { Writing } from "../page/support/writing";
 import { arrive, forgive, savedText } from "./support/fixtures";
-import { clickCell, command, copied, hasRows, twoWithRows } from "./support/spreadsheet";
+import { clickCell, command, copiedRow, hasRows, twoWithRows } from "./support/spreadsheet";
 import { savedHtml } from "./support/suggesting";
 import type { Tab } from "./support/tab";
 import { replace, twoWith } from "./support/two-writers";
@@ -104,7 +104,7 @@ test("undoing a new row or column leaves it once a colleague has filled a cell o
 test("a redo leaves a colleague's two figures in one row", async () => {
   const [ana, ben] = await twoWithRows(ROWS);
   await ana.caretAfter("4,120");
-  await ana.paste(copied("West||320", "\r\n"));
+  await ana.paste(copiedRow("West||320"));
   await hasRows(`${ROWS}\nWest||320`, ben);
   await clickCell(ben, 3, 1);
   await ben.type("7");

@@ -13,7 +13,8 @@ import { dataTables, gridOf, hasShortFirstRow, QUOTED_CELL } from "./table-colum
 const OTHER_WORDS =
   "That has other words beside the cells of one table. Copy only the cells, or paste it outside this table.";
 const UNREADABLE = "Those cells could not be read for certain. Copy them from a spreadsheet.";
-const CUT_SHORT = "That copy seems to begin in the middle of a row. Copy whole rows, or one row.";
+const CUT_SHORT =
+  "That copy seems to begin or end in the middle of a row. Copy whole rows, or one row.";
 
 /** These break a line within a cell, and never end a row. */
 const SOFT_BREAK = /[\v\f\u0085\u2028\u2029]/g;
@@ -72,7 +73,10 @@ function cellsOfTable(table: HTMLTableElement, spelled: SpelledOut): SpelledOut 
   const cells = ranges.map((row) => row.map((range) => partOf({ text, spans }, range)));
   const inCells = cells.flat().reduce((sum, cell) => sum + lettersOf(cell.text).length, 0);
   if (inCells !== lettersOf(text).length) return OTHER_WORDS;
-  if (hasShortFirstRow(table) && cells[0]?.some((cell) => cell.text !== "")) return CUT_SHORT;
+  const hasWords = (row?: FormattedText[]) => row?.some((cell) => cell.text !== "");
+  if (hasShortFirstRow(table) && hasWords(cells[0])) return CUT_SHORT;
+  const endsShort = !table.querySelector("[rowspan], [colspan]") && !grid.at(-1)?.at(-1);
+  if (endsShort && hasWords(cells.at(-1))) return CUT_SHORT;
   return cells.flat().length === 0 ? UNREADABLE : { ...rectangle(cells), doubt: spelled.doubt };
 }
 
@@ -101,17 +105,20 @@ function unquotedCells(plain: string): FormattedText | string {
       .replaceAll('""', '"')
       .replace(/\s*[\r\n]\s*/g, " / ");
   });
-  const isBareBreak = /^\r?\n$/.test(text);
-  return isSure ? { text: isBareBreak ? "" : text, spans: [] } : UNREADABLE;
+  if (!isSure) return UNREADABLE;
+  // A bare line break would be taken for Enter, and one cell with none for words.
+  return { text: /[\t\r\n]/.test(text) ? text.replace(/^\r?\n$/, "") : `${text}\n`, spans: [] };
 }
 
-/** Whether these words would run into a figure. They are then taken for a cell. A sign or a unit may still be added. */
+/** Whether a figure would run into the cell's words. It is then taken for a cell. A sign or a unit may still be added. */
 function wouldRunOn({ before, after }: AroundCaret, words: string): boolean {
   const joins = (left: string, right: string) => /\p{N}$/u.test(left) && /^\p{N}/u.test(right);
-  const isFigureCell = /^\P{L}*[^\p{L}\s]$/u.test(before + after);
+  const isFigure = (text: string) => /^\P{L}*[^\p{L}\s]$/u.test(text);
+  const touchesWord = /\p{L}$/u.test(before) || /^\p{L}/u.test(after);
+  const wouldMerge = isFigure(before + after) || (touchesWord && isFigure(words));
   return (
     joins(before, words) ||
     joins(words, after) ||
-    (isFigureCell && /\p{N}/u.test(words) && words === words.trim())
+    (wouldMerge && /\p{N}/u.test(words) && words === words.trim())
   );
 }

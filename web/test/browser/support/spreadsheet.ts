@@ -11,6 +11,13 @@ export function copied(rows: string, end = "") {
   };
 }
 
+/** As the editor copies a whole row with its line break. */
+export function copiedRow(row: string) {
+  const text = `${row.replaceAll("|", "\t")}\n`;
+  const spans = [{ from: 0, to: row.length, style: "row", value: "first" }];
+  return { "text/plain": text, "application/x-quillhouse+json": JSON.stringify({ text, spans }) };
+}
+
 export async function hasRows(rows: string, ...tabs: Tab[]): Promise<void> {
   await expect.poll(savedText).toBe(rows.replaceAll("|", "\t"));
   for (const tab of tabs) await tab.shows(rows.replaceAll("|", "\t"));
