@@ -1,6 +1,6 @@
 # A cell can join a row that is added at the same time
 
-**Not fixed.** Release 0.4.0 called it a limit, and it is [a known issue](../../../docs/known-issues.md#merges-that-read-wrongly) again. Offline, Ben adds a cell after 130. Ana adds a row there. His cell ends up in her row, and a card opens.
+**Fixed only for [the cells that the page makes](../../decisions/tombstones-at-the-ends-of-cells.md).** Release 0.4.0 called it a limit, and it is [a known issue](../../../docs/known-issues.md#merges-that-read-wrongly) again. Offline, Ben adds a cell after 130. Ana adds a row there. His cell ends up in her row, and a card opens.
 
 **Found by.** An independent tester, using the page in Chromium against three real nodes.
 

@@ -59,7 +59,7 @@ const addingRef = doing(2, 0, "Add a row below", "Ref|1|2");
 
 test.each<[string, Deed, Deed]>([
   ["a deleted row and a new row", deletingCon, addingRef],
-  ["a digit and a new row", addingRef, typing("22", "5")],
+  ["a digit and a new column", addingColumn, typing("9,850", "5")],
   ["a correction in a deleted row", doing(3, 0, "Delete the row"), typing("4,12", "5")],
   ["a new row and a new column", addingRef, addingColumn],
   ["the same figure twice", typing("9,850", "1"), typing("9,850", "1")],
@@ -71,6 +71,13 @@ test.each<[string, Deed, Deed]>([
   expect(answer.status).toBe(409);
   expect((await answer.json()).tables).toMatchObject([{ from: 0, check: expect.any(Array) }]);
   expect((await (await ask("/sign-offs")).json()).signOffs).toEqual([]);
+});
+
+test("a digit stays out of a new row, and the table goes out with no check", async () => {
+  await crossed(addingRef, typing("22", "5"));
+
+  await hasRows(ROWS.replace("22", "225\nRef|1|2"));
+  expect((await ask("/sign-offs", await release())).status).toBe(200);
 });
 
 test("figures that were changed in different rows go out with no check", async () => {

@@ -1,9 +1,6 @@
-import { afterEach, expect, test } from "vitest";
-import { arrive, forgive, savedText } from "./support/fixtures";
-import { copied, hasRows } from "./support/spreadsheet";
-
-// Chromium reports the styles in pasted HTML, though that is only parsed.
-afterEach(() => forgive(/inline style/));
+import { expect, test } from "vitest";
+import { arrive, savedText } from "./support/fixtures";
+import { hasRows } from "./support/spreadsheet";
 
 // This states a limit of docs/limits.md: the only other places would split Ana's run.
 test("words that are added to a line whose writer has typed on into the next follow hers, with a card", async () => {
@@ -25,7 +22,8 @@ test("words that are added to a line whose writer has typed on into the next fol
 test("a digit that is added offline to a last cell can join the row that a colleague adds, with a card", async () => {
   const rows = "North|110|130\nSouth|210|230\nEast|310|330";
   const ana = await arrive("ana");
-  await ana.paste(copied(rows));
+  // Lines that are not rows get no tombstones from the page, and so merge as a script's table does.
+  await ana.paste(rows.replaceAll("|", "\t"));
   await hasRows(rows);
   const ben = await arrive("ben", 1);
   ben.proxy.cut();

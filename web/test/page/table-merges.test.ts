@@ -1,23 +1,26 @@
-import { expect } from "vitest";
+import { expect, test } from "vitest";
 import { ON } from "../../src/laptop";
 import { knownBug } from "../known-bug";
 import { HeadlessWriter } from "./support/headless-writer";
+import { mergedTable } from "./support/table-desk";
 
 const TABLE = "Party|Votes|Seats\nLab|12,400|31\nCon|9,850|22\nLib|4,120|8";
 
 type Deed = (writer: HeadlessWriter) => unknown;
 
 /** What two unaware deeds give, with the writers' names in each order. */
-function merged(shown: string, one: Deed, other: Deed): string[] {
+function merged(shown: string, one: Deed, other: Deed, isPasted = false): string[] {
   const text = shown.replaceAll("|", "\t");
   return [
     [one, other],
     [other, one],
   ].map(([anas, bens]) => {
     const cleo = new HeadlessWriter("cleo", (story) => {
+      if (isPasted) return;
       story.insert(0, text);
       if (text.includes("\t")) story.mark({ from: 0, to: text.length, style: "row", value: ON });
     });
+    if (isPasted) cleo.pasteTable(text);
     const [ana, ben] = [new HeadlessWriter("ana", cleo), new HeadlessWriter("ben", cleo)];
     anas?.(ana);
     bens?.(ben);
@@ -45,13 +48,13 @@ const MERGES: [string, Deed, Deed, RegExp][] = [
     /31\nRef\|\|\nLib/,
   ],
   [
-    "a digit stays out of a new row",
+    "a digit stays out of a new row of a script's table",
     (it) => it.typeAfter("22", "5"),
     addingRef,
     /\|225\nRef\|\|\n/,
   ],
   [
-    "a digit stays out of a new column",
+    "a digit stays out of a new column of a script's table",
     (it) => it.typeAfter("850", "5"),
     addingColumn,
     /8505\|\|22/,
@@ -88,6 +91,42 @@ for (const [name, one, other, wanted] of MERGES)
   knownBug(name, /the merged text/, () => {
     for (const text of merged(TABLE, one, other)) expect(text, "the merged text").toMatch(wanted);
   });
+
+test.each<[string, Deed, string]>([
+  ["22", addingRef, TABLE.replace("22", "225\nRef||")],
+  ["850", addingColumn, "Party|Votes||Seats\nLab|12,400||31\nCon|9,8505||22\nLib|4,120||8"],
+])(
+  "in a table that the page made, a digit after %s stays out of a new cell",
+  (end, adding, wanted) => {
+    expect(merged(TABLE, (it) => it.typeAfter(end, "5"), adding, true)).toEqual([wanted, wanted]);
+  },
+);
+
+test("the tombstones in the page's tables make no merge worse than in a script's", () => {
+  const WORST_LAST = ["right", "obvious", "plausible"];
+  const gains = Array.from({ length: 600 }, (_, index) => {
+    const seed = Number(process.env.SEED) + index;
+    const [own, scripts] = [mergedTable(seed, "page"), mergedTable(seed, "script")];
+    return WORST_LAST.indexOf(scripts.verdict) - WORST_LAST.indexOf(own.verdict);
+  });
+
+  expect(gains.flatMap((gain, index) => (gain < 0 ? index : []))).toEqual([]);
+  expect(Math.max(...gains)).toBeGreaterThan(0);
+});
+
+test("an undo of a deleted row that is refused quotes that row, and not the next", () => {
+  const text = TABLE.replaceAll("|", "\t");
+  const cleo = new HeadlessWriter("cleo", () => {});
+  cleo.pasteTable(text);
+  const [ana, ben] = [new HeadlessWriter("ana", cleo), new HeadlessWriter("ben", cleo)];
+  deletingCon(ana);
+  ben.typeAfter("22", "5");
+  ana.receive(ben);
+
+  ana.reverse("undo");
+
+  expect(ana.notice()).toContain("“Con 9,850 22”");
+});
 
 knownBug("a word at a paragraph's end stays out of a new paragraph", /the merged text/, () => {
   const texts = merged(

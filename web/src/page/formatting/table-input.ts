@@ -11,6 +11,7 @@ import { alreadyChosen, CHANGED, chosenBefore, hasUnreadChange } from "../editor
 import { refusalOfKeys } from "../editor/lost-caret";
 import { vetoOn } from "../editor/story-binding";
 import { cellSelection, selectingCell } from "./cell-caret";
+import { cellEnds } from "./cell-ends";
 import { columnTraces } from "./column-traces";
 import { selectedLooks } from "./commands";
 import { formattedAs } from "./edit-plan";
@@ -136,6 +137,7 @@ export function tableInput(story: Story, onRefused: (reason: string) => void): E
     }),
     keymap.of(keys),
     columnTraces(story),
+    cellEnds(story),
   ];
 }
 

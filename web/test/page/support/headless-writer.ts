@@ -2,12 +2,14 @@ import { isolateHistory } from "@codemirror/commands";
 import { type EditorState, Transaction, type TransactionSpec } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
 import { expect } from "vitest";
+import { ON, type Span } from "../../../src/laptop";
 import type { LocalStory } from "../../../src/laptop/local-story";
 import { Story } from "../../../src/laptop/story";
 import type { SectionViews } from "../../../src/page/editor/editor";
 import { StoryBinding } from "../../../src/page/editor/story-binding";
 import { myHistory } from "../../../src/page/editor/undo";
 import { UndoOrder } from "../../../src/page/editor/undo-order";
+import { formattedAs } from "../../../src/page/formatting/edit-plan";
 import { keptFormatting } from "../../../src/page/formatting/kept-formatting";
 import { type TableCommand, tableCommand } from "../../../src/page/formatting/table-commands";
 import { tableInput } from "../../../src/page/formatting/table-input";
@@ -102,6 +104,20 @@ export class HeadlessWriter implements Writer {
 
   typeInNextCell(word: string, typed: string): void {
     this.typeAfter(`${word}\t`, typed);
+  }
+
+  /** Into an empty story. */
+  pasteTable(insert: string): void {
+    const spans = [...insert.matchAll(/.+/g)].map(
+      ({ index, 0: row }): Span => ({
+        from: index,
+        to: index + row.length,
+        style: "row",
+        value: ON,
+      }),
+    );
+    const annotations = formattedAs.of({ spans });
+    this.dispatch({ changes: { from: 0, insert }, annotations, userEvent: "input.paste" });
   }
 
   deleteLine(firstWord: string): void {
