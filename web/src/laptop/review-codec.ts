@@ -7,7 +7,7 @@
  *     {"alert": KIND, "at": MILLIS, "of": STORY}        Something happened to the whole story.
  *
  * With `"more": true`, a claim could not name them all. With `"anywhere": true`, it opens a card
- * wherever they lie. RANGES is a list of `[user, nonce, from, to, from, to...]`.
+ * wherever they lie. With `"copied": true`, a "too-soon" claim deletes the original of a copy that lacks them. RANGES is a list of `[user, nonce, from, to, from, to...]`.
  */
 import { Author, type IdRange } from "../text";
 
@@ -15,7 +15,7 @@ import { Author, type IdRange } from "../text";
 export const MAX_UNSEEN_RANGES = 16;
 
 /** Why somebody's edit counts as made without a colleague's, though that had arrived. */
-export type UnseenReason = "too-soon" | "undo";
+export type UnseenReason = "too-soon" | "undo" | "copied";
 
 export interface Claim {
   readonly steps: number;
@@ -47,7 +47,8 @@ export function encodeClaim({ steps, reason, ranges, hasMore, isAnywhere }: Clai
     unseen: spelled(named.slice(-MAX_UNSEEN_RANGES)),
     more: hasMore || named.length > MAX_UNSEEN_RANGES || undefined,
     steps,
-    reason,
+    reason: reason === "copied" ? "too-soon" : reason,
+    copied: reason === "copied" || undefined,
     anywhere: isAnywhere || undefined,
   });
 }
@@ -65,7 +66,8 @@ export function oneForEachAuthor(ranges: readonly IdRange[]): IdRange[] {
 /** Undefined for any other annotation. Anybody may have written anything in `body`. */
 export function decodeReviewEvent(body: string): ReviewEvent | undefined {
   try {
-    const { check, kept, unseen, alert, at, of, steps, reason, more, anywhere } = JSON.parse(body);
+    const { check, kept, unseen, alert, at, of, steps, reason, more, anywhere, copied } =
+      JSON.parse(body);
     const timeMillis = typeof at === "number" ? at : 0;
     if (alert === "returned" || alert === "successor")
       return { kind: alert, timeMillis, of: typeof of === "string" ? of : "" };
@@ -76,7 +78,7 @@ export function decodeReviewEvent(body: string): ReviewEvent | undefined {
     return {
       kind: "claim",
       steps,
-      reason,
+      reason: copied === true && reason === "too-soon" ? "copied" : reason,
       ranges: ranges.slice(0, MAX_UNSEEN_RANGES),
       hasMore: more === true || ranges.length > MAX_UNSEEN_RANGES,
       isAnywhere: anywhere === true,

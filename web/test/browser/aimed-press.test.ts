@@ -137,6 +137,56 @@ test("a press on a figure that a colleague has just cut takes no other, and no k
   await expect.poll(() => savedText()).toBe("Lisbon.\n90 people were hurt.");
 });
 
+test.each([
+  ["types", 2, "s"],
+  ["types", 3_000, "s"],
+  ["presses an arrow", 20, "ArrowLeft"],
+])(
+  "a click takes the line that was seen, though its user %s just after %i lines have come above it",
+  async (_, lines, key) => {
+    const { ana, ben, spot } = await restingOnTheToll();
+    await ana.caretAfter("Lisbon");
+    await ben.press("ControlOrMeta+Home");
+    const pasted = "Porto is calm.\n".repeat(lines);
+    // The page's clock stands still, so that the key comes in time however slow the machine is.
+    await ana.page.evaluate(() => {
+      const now = performance.now();
+      performance.now = () => now;
+    });
+    const stoppedAt = Date.now() / 1_000;
+    await whenShown(ana, "Porto", () => ben.paste(pasted));
+    await ana.press(key);
+    await ana.page.evaluate(
+      () => new Promise((next) => requestAnimationFrame(() => requestAnimationFrame(next))),
+    );
+
+    await press(ana, spot, 1, stoppedAt);
+    await ana.page.evaluate(() => Reflect.deleteProperty(performance, "now"));
+    await ana.type("#");
+
+    const top = `${pasted}Lisbon${key === "s" ? "s" : ""}.\n`;
+    await expect
+      .poll(async () => (await savedText()).replace(top, ""))
+      .toMatch(/^1?#1?2 people died/);
+  },
+);
+
+test("a click takes the line that its user's own key has moved, though a colleague has just typed elsewhere", async () => {
+  const { ana, ben, spot } = await restingOnTheToll();
+  await ana.editor.focus();
+  await ana.press("ControlOrMeta+Home");
+  await ben.press("ControlOrMeta+End");
+  const before = Date.now() / 1_000;
+  await ana.onShowing("Two more", { key: "Enter" });
+  await ben.paste(" Two more.");
+  await ana.shows(`\nLisbon.\n${TOLL} Two more.`);
+
+  await press(ana, spot, 1, before);
+  await ana.type("#");
+
+  await expect.poll(() => savedText()).toMatch(/^\nL?#L?isbon/);
+});
+
 test("a press takes what is under the pointer after its user has scrolled by a key", async () => {
   const { ana, ben, spot } = await restingOnTheToll();
   await ben.press("ControlOrMeta+End");

@@ -281,19 +281,16 @@ test("a word that arrives just before a selection is not chosen", async () => {
   await ben.cards(["The jurynot "]);
 });
 
-// The same keys, from somebody who has seen the word, must delete it: see "by Select all" below.
-test("Select all and Delete open a card on a word that arrived in the instant before", async () => {
+test("Select all and Delete spare a word that arrived in the instant before, and say so", async () => {
   const [ana, ben] = await twoWith(DRAFT);
   await ana.onShowing("not ", { key: "a", ctrlKey: true });
   await ana.onShowing("not ", { key: "Delete" });
 
   await addNot(ben);
 
-  await agreeOn("", ana, ben);
-  for (const tab of [ana, ben]) await tab.cards([], 1);
-  await ana.press("F8");
-  await ana.button("Keep ben’s wording").click();
-  await agreeOn(ACQUITTED, ana, ben);
+  await agreeOn("not ", ana, ben);
+  await ana.page.getByText("Some words were kept.").waitFor();
+  for (const tab of [ana, ben]) await tab.cards(["not "]);
 });
 
 describe("words that arrive just before a selection are chosen", () => {
@@ -310,12 +307,14 @@ describe("words that arrive just before a selection are chosen", () => {
     await agreeOn("Dead: 130", ana, ben);
   });
 
-  test("by Select all", async () => {
+  test("by Select all, once they have stood for a second", async () => {
     const [ana, ben] = await twoWith("Dead: 12");
     await ana.onShowing("125", { key: "a", ctrlKey: true });
-    await ana.onShowing("125", { key: "Backspace" });
-
     await ben.type("5");
+    await ana.shows("Dead: 125");
+    await letTimePass(ana, 1_100);
+
+    await ana.press("Backspace");
 
     await agreeOn("", ana, ben);
   });

@@ -25,8 +25,21 @@ test.each<Shape & { stories: number }>([
   expect(failures).toEqual([]);
 });
 
+test.each<Shape & { stories: number }>([
+  { writers: 3, reach: 400, edits: 12, stories: 200 },
+  { writers: 4, reach: 0, edits: 12, stories: 100 },
+])("a sweep's cards agree with the screens of $writers writers", ({ stories, ...shape }) => {
+  const pacing = { mostLooks: () => 0, leastEra: 1 };
+  const failures = Array.from({ length: stories * TIMES }, (_, index) => SEED + index).flatMap(
+    (seed) => brokenRules(seed, { ...shape, pacing }).map((rule) => `seed ${seed}: ${rule}`),
+  );
+
+  expect(failures).toEqual([]);
+});
+
 const { within } = Weave.prototype;
 const { roleOf } = EditRun.prototype;
+const { checkersOf } = ReviewAnnotations.prototype;
 
 test.each<[string, Rule, () => void]>([
   [
@@ -68,6 +81,17 @@ test.each<[string, Rule, () => void]>([
         this: ReviewAnnotations,
       ) {
         return this.count > 0 ? "cleared" : "unchecked";
+      }),
+  ],
+  [
+    "a reporter's check counts as an editor's",
+    "a card is as far as the best check that had both its sides",
+    () =>
+      vi.spyOn(ReviewAnnotations.prototype, "checkersOf").mockImplementation(function (
+        this: ReviewAnnotations,
+        steps,
+      ) {
+        return checkersOf.call(this, steps).map((it) => Object.assign(it, { isEditor: true }));
       }),
   ],
   [

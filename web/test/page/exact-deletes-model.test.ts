@@ -28,7 +28,6 @@ class User {
   /** The letters of the last selection and, while it stands, those of them that it showed. */
   #held: string[] = [];
   #highlighted: string[] | undefined;
-  #isAllSelected = false;
   #isExtended = false;
   /** Letters that went just before the caret was put in their place, so on no known side of it. */
   #eitherSide: string[] = [];
@@ -60,7 +59,6 @@ class User {
     this.#row = row.toSpliced(end, 0, CARET);
     this.#held = from < to ? row.slice(end, row.indexOf(text.charAt(to - 1)) + 1) : [];
     this.#highlighted = from < to ? [...text.slice(from, to)] : undefined;
-    this.#isAllSelected = to - from === text.length;
     for (const edge of [from, to]) this.#forgetAmongUnread(row, edge);
   }
 
@@ -89,7 +87,7 @@ class User {
       : [main.from, main.to];
     if (from === to && insert === "") return;
     const chosen = this.#highlighted?.filter(
-      (each) => this.#isAllSelected || (this.#cameMillis.get(each) ?? 0) <= nowMillis - LOOK,
+      (each) => (this.#cameMillis.get(each) ?? 0) <= nowMillis - LOOK,
     );
     const meant = chosen ?? this.#nearest(Math.sign(reach)).slice(0, to - from);
     const isCalm = chosen

@@ -183,6 +183,8 @@ function stateOf(thread: Thread, fits: Fit): string {
   const [{ wording, comment }, answer] = [thread, thread.overtakenAnswer()];
   if (wording?.isEmpty && !thread.accepted)
     return `${comment.user} has withdrawn this, or made it part of another suggestion.`;
+  const rejection = thread.rejections.findLast((it) => it.wording === thread.quoted?.key);
+  if (thread.accepted && rejection) return `${rejection.message.user} had rejected this.`;
   if (thread.resolved) return "";
   if (!wording?.isWhole) return "These words have not arrived yet.";
   const [rival] = thread.wordings.rivals;

@@ -12,7 +12,7 @@ import {
   ScreenPicture,
   type Sighting,
 } from "./screen-picture";
-import { editVeto } from "./story-binding";
+import { beforeEdit, editVeto } from "./story-binding";
 
 /** A press that begins this soon after a change was painted was aimed at the screen before it. */
 const REACTION_MILLIS = 500;
@@ -26,6 +26,8 @@ interface Painted {
   readonly picture: ScreenPicture;
   /** Until then the user may not have seen what replaced it. */
   untilMillis: number;
+  /** Whether the user's own key replaced it, and not a colleague's edit. */
+  readonly isBeforeOwnKey: boolean;
 }
 
 /** What the user saw at a spot: a letter, an empty editor, or something that is no longer there. */
@@ -58,6 +60,7 @@ export function aimedPress(story: Story, onMissed: (what: string, why: string) =
       return presses;
     }),
     beforeRedraw.of(() => presses?.beforeRedraw()),
+    beforeEdit.of(() => presses?.beforeOwnKey()),
     // A suggested key is no edit, and a change of style is no key.
     caretDoubt.of(whyRefused),
     editVeto.of(whyRefused),
@@ -80,6 +83,8 @@ class Presses implements PluginValue {
   #settling = 0;
   /** Whether an edit has come from elsewhere since the user last moved the text. If not, a redraw is their own doing. */
   #hasArrived = false;
+  /** Whether the last key types or moves the caret a little, and so is not meant to scroll. */
+  #isStepping = false;
 
   constructor(view: EditorView, story: Story, onRefused: () => void) {
     this.#view = view;
@@ -95,8 +100,10 @@ class Presses implements PluginValue {
     on("mouseup", (event) => this.#onRelease(event));
     on("click", (event) => this.#onRelease(event));
     on("drop", (event) => this.#redirect(this.#aim(event), event) || this.#refuse(event));
-    on("keydown", () => {
+    on("keydown", ({ key, ctrlKey, metaKey }) => {
       this.#gesture = "none";
+      this.#isStepping = view.hasFocus && !/^(Page|F\d)/.test(key) && !ctrlKey && !metaKey;
+      if (this.#isStepping) this.beforeOwnKey();
     });
     on("wheel", () => this.#forget());
     view.scrollDOM.addEventListener("scroll", () => this.#settling > 0 || this.#forget(), {
@@ -115,10 +122,27 @@ class Presses implements PluginValue {
     if (this.#hasArrived) this.#remember();
   }
 
+  /** A key does not show that its user has noticed what has just moved, even if it scrolls to the caret. */
+  beforeOwnKey(): void {
+    const last = this.#painted.at(-1);
+    if (last && performance.now() < last.untilMillis && !last.isBeforeOwnKey) this.#remember(true);
+    this.#hasArrived = false;
+    if (this.#gesture === "none") this.#pressed = undefined;
+  }
+
   /** Once in a frame at most, since only the screen before the first change was ever painted. */
-  #remember(): void {
-    if (document.hidden || this.#painted.at(-1)?.untilMillis === Infinity) return;
-    const painted = { picture: new ScreenPicture(this.#view), untilMillis: Infinity };
+  #remember(isBeforeOwnKey = false): void {
+    const last = this.#painted.at(-1);
+    if (
+      document.hidden ||
+      (last?.untilMillis === Infinity && last.isBeforeOwnKey === isBeforeOwnKey)
+    )
+      return;
+    const painted = {
+      picture: new ScreenPicture(this.#view),
+      untilMillis: Infinity,
+      isBeforeOwnKey,
+    };
     const oldestMillis = performance.now() - KEPT_MILLIS;
     this.#painted = [...this.#painted.filter((it) => it.untilMillis > oldestMillis), painted];
     this.#settling++;
@@ -131,8 +155,9 @@ class Presses implements PluginValue {
   update({ changes, docChanged, transactions }: ViewUpdate): void {
     const own = transactions.filter((each) => !each.annotation(Transaction.remote));
     if (this.#gesture !== "refused" && own.some((each) => each.selection)) this.isCaretLost = false;
-    if (own.some((each) => each.docChanged || (each.scrollIntoView && this.#gesture === "none")))
-      this.#forget();
+    const isJump = (each: Transaction) =>
+      each.scrollIntoView && !each.docChanged && this.#gesture === "none" && !this.#isStepping;
+    if (own.some(isJump)) this.#forget();
     if (!docChanged) return;
     const { desc } = changes;
     for (const { picture } of this.#painted) picture.changes.push(desc);
@@ -155,6 +180,7 @@ class Presses implements PluginValue {
   #onPointerDown(event: PointerEvent): void {
     this.#device = event.pointerType === "mouse" ? "mouse" : "touch";
     this.#gesture = "taken";
+    this.#isStepping = false;
     if (this.#device === "touch") this.#pressed = this.#aim(event);
   }
 
@@ -202,14 +228,19 @@ class Presses implements PluginValue {
     if (!picture) return { spot, seen: letterAt(this.#view, spot) ?? "anything" };
     // Another editor has grown or shrunk, so this one has come under the pointer.
     if (!picture.covers(spot)) return { spot, seen: "gone" };
-    let seen = picture.letterAt(spot);
-    if (!seen) return { spot, seen: "anything" };
-    for (const changes of picture.changes) seen &&= followed(seen, changes);
-    return { spot, seen: seen ?? "gone" };
+    return { spot, seen: seenIn(picture, spot) };
   }
 
-  #pictureBefore({ timeStamp }: Event): ScreenPicture | undefined {
-    return this.#painted.find(({ untilMillis }) => timeStamp < untilMillis)?.picture;
+  /** What the user's own keys move is no surprise, so a picture is passed over if nothing else moved this spot. */
+  #pictureBefore({ timeStamp, clientX: x, clientY: y }: MouseEvent): ScreenPicture | undefined {
+    let before: ScreenPicture | undefined;
+    for (const { picture, untilMillis, isBeforeOwnKey } of this.#painted) {
+      if (timeStamp >= untilMillis) continue;
+      if (!isBeforeOwnKey) before ??= picture;
+      else if (before && !showSame(before, picture, { x, y })) break;
+      else before = undefined;
+    }
+    return before;
   }
 
   /** Where a press now takes what was aimed at: the same `spot`, if that has not moved. Undefined if nowhere in sight. */
@@ -252,4 +283,18 @@ class Presses implements PluginValue {
   #isOnText(event: Event): boolean {
     return event.composedPath().includes(this.#view.contentDOM);
   }
+}
+
+/** Where the letter now is that a picture has at a spot. */
+function seenIn(picture: ScreenPicture, spot: Point): Aim["seen"] {
+  let seen = picture.letterAt(spot);
+  if (!seen) return "anything";
+  for (const changes of picture.changes) seen &&= followed(seen, changes);
+  return seen ?? "gone";
+}
+
+function showSame(one: ScreenPicture, other: ScreenPicture, spot: Point): boolean {
+  if (!one.covers(spot) || !other.covers(spot)) return one.covers(spot) === other.covers(spot);
+  const [a, b] = [seenIn(one, spot), seenIn(other, spot)];
+  return typeof a === "string" || typeof b === "string" ? a === b && a !== "gone" : isSame(a, b);
 }

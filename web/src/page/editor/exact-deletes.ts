@@ -66,8 +66,8 @@ export function hasUnreadChange(state: EditorState, range: Range): boolean {
  * - A selection is the characters that it held when it was made, however long ago, once they have
  *   been on the screen for a second. The rest stays, just as if it had arrived after the delete, and
  *   the user is told. Moving its end chooses what it holds, but for what has arrived in the last 3 s.
- * - What was named, and not aimed at, needs no time to be read: a match that was searched for, the
- *   whole text, and positions that a script gives. If it takes words of the last second, a card opens.
+ * - What was named, and not aimed at, needs no time to be read: a match that was searched for,
+ *   and positions that a script gives. If it takes words of the last second, a card opens.
  * - Any other change is left out if its characters changed in the last 3 s, unless the user has
  *   read them since. That covers Backspace, word deletes, corrections and Replace all.
  *   A colleague's delete on the caret's other side is no such change.
@@ -96,6 +96,8 @@ export function exactDeletes(
   /** While a selection stands, each author's first step since the user made it. */
   let sinceSelected: Map<Author, number> | undefined;
   let isSelectionNamed = false;
+  /** Whether no key or press made the selection, and no key has followed it. */
+  let isHandsOff = false;
   story.onShown((edits) => {
     for (const { author, number } of edits)
       if (sinceSelected && !sinceSelected.has(author)) sinceSelected.set(author, number);
@@ -115,8 +117,8 @@ export function exactDeletes(
   };
 
   const onSelected = (transaction: Transaction) => {
-    const { startState, newSelection, newDoc, docChanged } = transaction;
-    const { anchor, from, to, empty } = newSelection.main;
+    const { startState, newSelection, docChanged } = transaction;
+    const { anchor, empty } = newSelection.main;
     const isExtended =
       !docChanged && !isNamed(transaction) && anchor === startState.selection.main.anchor;
     const unread = new Map<Author, number>();
@@ -125,7 +127,8 @@ export function exactDeletes(
       if (first < Infinity) unread.set(author, first);
     }
     sinceSelected = empty ? undefined : unread;
-    isSelectionNamed = isNamed(transaction) || to - from === newDoc.length;
+    isSelectionNamed = isNamed(transaction);
+    isHandsOff = globalThis.event?.type !== "keydown" && !transaction.isUserEvent("select.pointer");
   };
 
   const refuse = (reason: string) => {
@@ -193,9 +196,15 @@ export function exactDeletes(
   const refusesText = ({ inputType, cancelable }: InputEvent, view: EditorView): boolean => {
     if (inputType !== "insertText" || !cancelable || view.compositionStarted) return false;
     const [before, readBefore] = [view.state.selection, readMillis];
-    if (!readFinalSelection(view)) return false;
+    const cameWithText = readFinalSelection(view);
+    const {
+      selection: { main },
+      doc,
+    } = view.state;
+    // Only a script selects the whole text and replaces it with no key and no press.
+    isSelectionNamed ||= isHandsOff && main.to - main.from === doc.length;
+    if (!cameWithText) return false;
     readMillis = readBefore;
-    const { main } = view.state.selection;
     if (main.empty || isSelectionNamed || !hasChanged(story, main, firstTooRecent)) return false;
     onRefused(CHANGED);
     // The next key must not replace those words either.
@@ -260,7 +269,10 @@ export function exactDeletes(
     EditorView.domEventObservers({
       focus: onLook,
       mousedown: onLook,
-      keydown: ({ key }) => void (/^(Arrow|Home|End|Page)/.test(key) && onLook()),
+      keydown: ({ key }) => {
+        isHandsOff = false;
+        if (/^(Arrow|Home|End|Page)/.test(key)) onLook();
+      },
     }),
   ];
 }

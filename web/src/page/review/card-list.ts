@@ -190,7 +190,7 @@ export class CardList {
     const { story, cards, views, finish } = this.#options;
     finish();
     const card = this.stepper.place;
-    const wordings = card ? wordingsOf(story.replica, card) : [];
+    const wordings = card ? wordingsOf(story.replica, card, writersIn(story)) : [];
     const wording = wordings.find(({ text }) => text === words);
     if (
       card &&

@@ -19,6 +19,7 @@ const OTHER_COLUMNS =
 const REASONS: Clash["reason"][] = [
   "remade",
   "undo",
+  "copied",
   "shifted",
   "suggested",
   "too-soon",
@@ -100,6 +101,8 @@ function why({ reason, edit: { author }, others, claimed }: Clash): string {
       return "Neither had seen the other’s change, so both were kept.";
     case "too-soon":
       return `${author.user} changed these words a moment after ${colleagues} did.`;
+    case "copied":
+      return `${author.user} deleted these words, and a copy of them elsewhere lacks the change by ${colleagues}. Make that change in the copy.`;
     case "suggested":
       return `${author.user} accepted a suggestion whose writer had not seen the other change.`;
     case "baseless":

@@ -45,6 +45,7 @@ export interface Clash {
     | "concurrent"
     | "suggested"
     | "too-soon"
+    | "copied"
     | "shifted"
     | NonNullable<EditRun["ownReason"]>;
 }

@@ -1,39 +1,61 @@
+import type { IdRange, SectionRange } from "../../laptop";
 import { button, element, fill } from "../element";
 import type { Member } from "../story/member";
 import { whoChecked } from "./card-view";
 import { ReadingDelay } from "./reading-delay";
-import { mayCheck, type ReviewAnnotations, type StoryAlert } from "./review-annotations";
-import { shortened } from "./tracked-passage";
+import { mayCheck, type ReviewAnnotations } from "./review-annotations";
 
-export const ALERT_TITLES: Record<StoryAlert["kind"], string> = {
-  returned: "Edits came back after a restore",
-  successor: "This story replaces an archived one",
-};
+/** A card that follows from annotations, and not from two edits of the text. */
+export interface StoryCard {
+  readonly title: string;
+  /** Those that a check lists. */
+  readonly steps: readonly IdRange[];
+  why(): string;
+  place?(): SectionRange | undefined;
+}
 
-/** The section of the review pane with a card for each `StoryAlert` that no editor has checked. */
+interface Actions {
+  onChecked(): void;
+  onShow(place: SectionRange): void;
+}
+
+/** A section of the review pane, with those of its cards that no editor has checked. */
 export class StoryCards {
+  readonly element: HTMLElement;
   readonly #cards = element("div");
   readonly #readingDelay = new ReadingDelay(this.#cards);
-  readonly element = element(
-    "section",
-    { class: "stepper", "aria-label": "The whole story", hidden: "" },
-    element("h3", { class: "eyebrow" }, "The whole story"),
-    this.#cards,
-  );
+  readonly #all: () => StoryCard[];
   readonly #member: Member;
   readonly #annotations: ReviewAnnotations;
-  readonly #onChecked: () => void;
+  readonly #actions: Actions;
   #shown = "";
 
-  constructor(member: Member, annotations: ReviewAnnotations, onChecked: () => void) {
+  constructor(
+    title: string,
+    all: () => StoryCard[],
+    member: Member,
+    annotations: ReviewAnnotations,
+    actions: Actions,
+  ) {
+    this.element = element(
+      "section",
+      { class: "stepper", "aria-label": title, hidden: "" },
+      element("h3", { class: "eyebrow" }, title),
+      this.#cards,
+    );
+    this.#all = all;
     this.#member = member;
     this.#annotations = annotations;
-    this.#onChecked = onChecked;
+    this.#actions = actions;
   }
 
   open() {
-    return this.#annotations.alerts
-      .map((alert) => ({ ...alert, status: this.#annotations.statusOf([alert.steps]) }))
+    return this.#all()
+      .map((card) => ({
+        ...card,
+        key: card.steps.map(({ author, from }) => `${author.key} ${from}`).join(),
+        status: this.#annotations.statusOf(card.steps),
+      }))
       .filter(({ status }) => status !== "cleared");
   }
 
@@ -41,39 +63,33 @@ export class StoryCards {
     const open = this.open();
     this.element.hidden = open.length === 0;
     // Drawing them again would take the focus from their buttons.
-    const shown = open.map(({ steps, status }) => [steps.author.key, steps.from, status]).join();
-    if (shown !== this.#shown) fill(this.#cards, ...open.map((alert) => this.#card(alert)));
+    const shown = open.map(({ key, status, why }) => [key, status, why()]).join();
+    if (shown !== this.#shown) fill(this.#cards, ...open.map((card) => this.#card(card)));
     this.#shown = shown;
     this.#readingDelay.onDrawn(shown);
   }
 
-  #card(alert: StoryAlert): HTMLElement {
-    const steps = [alert.steps];
+  #card({ title, steps, why, place }: StoryCard): HTMLElement {
     const check = () => {
       this.#annotations.check(steps, this.#member.isEditor);
-      this.#onChecked();
+      this.#actions.onChecked();
     };
+    const show = () => {
+      const now = place?.();
+      if (now) this.#actions.onShow(now);
+    };
+    const buttons = [
+      mayCheck(this.#member, this.#annotations.statusOf(steps)) &&
+        button({ class: "button primary" }, check, "Checked"),
+      place && button({ class: "button" }, show, "Show it in the text"),
+    ];
     return element(
       "div",
-      { class: "card choice", role: "group", "aria-label": ALERT_TITLES[alert.kind] },
-      element("h4", { class: "card-head" }, ALERT_TITLES[alert.kind]),
-      element("p", { class: "remark why" }, why(alert)),
+      { class: "card choice", role: "group", "aria-label": title },
+      element("h4", { class: "card-head" }, title),
+      element("p", { class: "remark why" }, why()),
       element("ul", { class: "deeds" }, ...whoChecked(this.#annotations.checkersOf(steps))),
-      mayCheck(this.#member, this.#annotations.statusOf(steps)) &&
-        element(
-          "div",
-          { class: "card-actions" },
-          button({ class: "button primary" }, check, "Checked"),
-        ),
+      buttons.some(Boolean) && element("div", { class: "card-actions" }, ...buttons),
     );
-  }
-}
-
-function why({ kind, steps: { author }, of }: StoryAlert): string {
-  switch (kind) {
-    case "returned":
-      return `${author.user}’s laptop returned edits that the backup lacked, after the story had changed again. What was written twice may now be there twice. Read the story through.`;
-    case "successor":
-      return `Its text was copied from “${shortened(of)}”, and any cards that were open there did not come with it. Read the story through.`;
   }
 }

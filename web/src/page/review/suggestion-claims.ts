@@ -1,4 +1,4 @@
-import { type Annotation, type Author, decodeComment, type Id, spellId } from "../../laptop";
+import { type Annotation, type Author, type CommentEvent, type Id, spellId } from "../../laptop";
 
 /** What the writer of an accepted suggestion had seen. The acceptance is judged as if they had typed it then. */
 export interface SuggestionBase {
@@ -19,9 +19,8 @@ export class SuggestionClaims {
   readonly #early = new Map<string, Author[]>();
 
   /** Says whether it is a suggestion whose acceptance came first, and must be judged again. */
-  take(annotation: Annotation): boolean {
-    const { author, number, body } = annotation;
-    const event = decodeComment(body);
+  take(annotation: Annotation, event: CommentEvent | undefined): boolean {
+    const { author, number } = annotation;
     if (event?.kind === "accept" && !this.#accepted.has(author)) {
       const wording = spellId(event.wording ?? event.thread);
       const base = this.#bases.get(wording);

@@ -50,7 +50,7 @@ export function wordingsOf(
   card: Card,
   writerOf: WriterOf = ({ user }) => user,
 ): Wording[] {
-  const screens = screensOf(replica, card);
+  const screens = screensOf(replica, card, writerOf);
   // A step's label has a bit for each screen that had it. The highest is for the story as it is now.
   const now = 1 << screens.length;
   const all = 2 * now - 1;
@@ -90,7 +90,10 @@ export function wordingsOf(
   });
   const present = textOf(fragments.filter(shownBy(now)));
   const isShown = (step: Step) =>
-    wordings.some(({ screen }) => screen.author === step.author && had(replica, screen, step));
+    wordings.some(
+      ({ screen }) =>
+        writerOf(screen.author) === writerOf(step.author) && had(replica, screen, step),
+    );
   return [...groupBy(wordings, ({ text }) => text)].map(([text, same]) => {
     const { shows, screen } = same[0] as (typeof same)[number];
     const wrong = text === present ? [] : fragments.filter((it) => shows(it) !== shownBy(now)(it));
@@ -105,8 +108,11 @@ export function wordingsOf(
   });
 }
 
-/** In the same order on every replica, so two people who keep one wording keep the same characters. */
-function screensOf(replica: ReadonlyReplica, card: Card): Step[] {
+/**
+ * In the same order on every replica, so two people who keep one wording keep the same characters. Each visit to
+ * a story is another author, so a screen is left out if its writer had all of it on a later one.
+ */
+function screensOf(replica: ReadonlyReplica, card: Card, writerOf: WriterOf): Step[] {
   const { history } = replica;
   const ends = new Map<Author, number>();
   for (const { author, to } of card.steps) ends.set(author, to);
@@ -115,15 +121,20 @@ function screensOf(replica: ReadonlyReplica, card: Card): Step[] {
     for (const { author, to } of claimed) if (author === edit.author) ends.set(author, to);
   const lamportOf = ({ burst }: Step) => history.causalIndex.lamport(burst);
   const byAuthor = (a: Step, b: Step) => (a.author.key < b.author.key ? -1 : 1);
-  return [...ends]
+  const latestFirst = [...ends]
     .map(([author, end]) => {
       const log = history.logs.of(author);
       const burst = log.burstOf((history.transactionOf(author, end - 1)?.to ?? end) - 1);
       return stepOf(replica, author, log.startOf(burst + 1) - 1);
     })
-    .sort((a, b) => lamportOf(b) - lamportOf(a) || byAuthor(a, b))
-    .slice(0, MAX_WRITERS)
-    .sort(byAuthor);
+    .sort((a, b) => lamportOf(b) - lamportOf(a) || byAuthor(a, b));
+  const screens: Step[] = [];
+  for (const screen of latestFirst) {
+    const supersedes = (later: Step) =>
+      writerOf(later.author) === writerOf(screen.author) && had(replica, later, screen);
+    if (screens.length < MAX_WRITERS && !screens.some(supersedes)) screens.push(screen);
+  }
+  return screens.sort(byAuthor);
 }
 
 /** The ranges between the characters that all the versions show. */

@@ -8,13 +8,22 @@ const known = new WeakMap<object, { threads: Threads; suggesters: Map<Author, st
 
 /** An acceptance is made in the accepter's name, but its words are those of whoever suggested them. */
 export function writersIn(story: Story): WriterOf {
+  const { suggesters } = readIn(story);
+  return (author) => suggesters.get(author) ?? author.user;
+}
+
+export function threadsIn(story: Story): Threads {
+  return readIn(story).threads;
+}
+
+function readIn(story: Story) {
   const { history } = story.replica;
-  const { threads, suggesters } = known.get(history) ?? {
+  const read = known.get(history) ?? {
     threads: new Threads(story),
     suggesters: new Map<Author, string>(),
   };
-  known.set(history, { threads, suggesters });
-  for (const { claim, writer } of threads.read(Infinity) ? threads.acceptances() : [])
-    suggesters.set(claim.author, writer);
-  return (author) => suggesters.get(author) ?? author.user;
+  known.set(history, read);
+  for (const { claim, writer } of read.threads.read(Infinity) ? read.threads.acceptances() : [])
+    read.suggesters.set(claim.author, writer);
+  return read;
 }

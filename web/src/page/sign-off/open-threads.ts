@@ -1,16 +1,13 @@
 import type { Story } from "../../laptop";
+import { brief, describeChange } from "../comments/described-change";
 import type { Thread } from "../comments/thread";
 import { Threads } from "../comments/threads";
-import type { Part } from "../comments/wordings";
 import { element, fill } from "../element";
-import { count, listed, quoted } from "../format";
-import { shortened } from "../review/tracked-passage";
+import { count, listed } from "../format";
 import { throttle } from "../throttle";
 import { warning } from "./warning";
 
 const MAX_LISTED = 50;
-const PARTS_LISTED = 3;
-const QUOTED_LENGTH = 100;
 const REFRESH_MILLIS = 250;
 
 /** Lists the suggestions and comments that nobody has settled, as they come. One may say "do not send". */
@@ -65,17 +62,5 @@ function describe({ comment: { user, text }, isSuggestion, parts, replies }: Thr
     const last = replies.findLast((reply) => reply.text !== "");
     return `${user} withdrew a suggestion${last ? `, to which ${last.user} replied ${brief(last.text)}` : ""}`;
   }
-  const more = parts.length - PARTS_LISTED;
-  const changes = parts.slice(0, PARTS_LISTED).map(describePart);
-  return `${user} would ${listed(more > 0 ? [...changes, `make ${count(more, "more change")}`] : changes)}`;
-}
-
-function describePart({ text, passage, replaces }: Part): string {
-  const old = passage.quote.slice(replaces.from, replaces.to);
-  if (!old) return `add ${brief(text)}`;
-  return text ? `change ${brief(old)} to ${brief(text)}` : `cut ${brief(old)}`;
-}
-
-function brief(words: string): string {
-  return quoted(shortened(words.replaceAll("\n", "¶"), QUOTED_LENGTH));
+  return `${user} would ${describeChange(parts)}`;
 }

@@ -1,11 +1,13 @@
-/** The slow, obvious review: it judges every edit by itself, and joins the clashes that overlap. */
+/**
+ * Judges every edit by itself, and joins the clashes that overlap. It shares `judge` with the product, so it shows
+ * only that the search and the sweep agree with that. `screen-oracle.ts` checks the judging, and the statuses are its own.
+ */
 import { type Clash, judge } from "../../../src/page/review/clashes";
 import { EditRun } from "../../../src/page/review/edit-run";
-import { CARD_STATUSES } from "../../../src/page/review/review-annotations";
-import { statusOfWhole } from "../../../src/page/review/separate-checks";
 import { ShiftedLines } from "../../../src/page/review/shifted-lines";
 import { joined, StepSet } from "../../../src/page/review/steps";
 import { Reviewer, spelled } from "./reviewer";
+import { STATUSES, StatusOracle } from "./status-oracle";
 
 /** As `Reviewer.summary`, for a story whose cards are all in its body. */
 export function summaryByEveryEdit(of: Reviewer): string[] {
@@ -30,10 +32,12 @@ export function summaryByEveryEdit(of: Reviewer): string[] {
     }
   }
   clashes.sort((a, b) => +replica.precedes(b.first, a.first) - +replica.precedes(a.first, b.first));
-  const filed = CARD_STATUSES.flatMap((status) => {
+  const oracle = new StatusOracle(replica);
+  const statuses = new Map(clashes.map((it) => [it, oracle.ofClash(it.own.concat(it.others))]));
+  const filed = STATUSES.flatMap((status) => {
     const cards: (Pick<Clash, "first" | "last"> & { all: Clash[] })[] = [];
     for (const clash of clashes) {
-      if (annotations.statusOf(clash.own.concat(clash.others)) !== status) continue;
+      if (statuses.get(clash) !== status) continue;
       const card = cards.at(-1);
       if (!card || replica.precedes(card.last, clash.first)) cards.push({ ...clash, all: [clash] });
       else {
@@ -43,10 +47,9 @@ export function summaryByEveryEdit(of: Reviewer): string[] {
     }
     return cards.map(({ first, last, all }) => {
       const steps = joined(all.flatMap(({ own, others }) => own.concat(others)));
-      const firstSteps = new Map(steps.toReversed().map(({ author, from }) => [author, from]));
       return {
         first,
-        status: statusOfWhole(replica, annotations, { filedAs: status, firstSteps, steps }),
+        status: oracle.ofCard(status, steps),
         from: replica.rangeOf(first, first)?.from ?? 0,
         to: replica.rangeOf(last, last)?.to ?? 0,
         steps,
@@ -54,7 +57,5 @@ export function summaryByEveryEdit(of: Reviewer): string[] {
     });
   });
   filed.sort((a, b) => +replica.precedes(b.first, a.first) - +replica.precedes(a.first, b.first));
-  return CARD_STATUSES.flatMap((status) => filed.filter((card) => card.status === status)).map(
-    spelled,
-  );
+  return STATUSES.flatMap((status) => filed.filter((card) => card.status === status)).map(spelled);
 }

@@ -1,10 +1,13 @@
 /**
  * An oracle for cards that reads no stamp and no tombstone. It plays a random story, records what each
- * writer really had on screen at each edit, and holds the cards to that record.
+ * writer really had on screen at each edit, and holds the cards to that record. Of the review it uses only
+ * the rule for where a sentence ends, which `sentences.test.ts` checks.
  */
+import type { Pacing } from "../../../src/page/review/clash-search";
 import { sentencesOf } from "../../../src/page/review/sentences";
 import type { Author, Edit, Version } from "../../../src/text";
 import { Reviewer } from "./reviewer";
+import { STATUSES } from "./status-oracle";
 import { Writing } from "./writing";
 
 export interface Shape {
@@ -12,6 +15,8 @@ export interface Shape {
   /** With 0, stamps are the poorest that the format allows a laptop. */
   readonly reach: 0 | 400;
   readonly edits: number;
+  /** For those who read the story, and so which of the two judges they use. */
+  readonly pacing?: Pacing;
 }
 
 export type Rule =
@@ -23,6 +28,7 @@ export type Rule =
   | "keeping a wording leaves that wording"
   | "the order of arrival changes no card"
   | "a check covers only what its checker had"
+  | "a card is as far as the best check that had both its sides"
   | "editing on closes no card"
   | "an editor's check closes every card";
 
@@ -43,7 +49,8 @@ interface Act {
 /** The rules that the story of this seed breaks. */
 export function brokenRules(seed: number, shape: Shape): Rule[] {
   const story = new RecordedStory(seed, shape);
-  const late = new Reviewer("late").receive(...story.writers);
+  const reader = (user: string) => new Reviewer(user, 400, undefined, shape.pacing);
+  const late = reader("late").receive(...story.writers);
   const cards = late.cards();
   const broken = new Set<Rule>();
   const require = (rule: Rule, holds: boolean) => holds || broken.add(rule);
@@ -53,20 +60,39 @@ export function brokenRules(seed: number, shape: Shape): Rule[] {
     require("a sentence that nobody wrote has a card", story.written.has(key) || hasCard);
   }
 
-  const actsIn = (reviewer: Reviewer) =>
-    reviewer.cards().map(({ steps }) => {
+  const actsIn = (reviewer: Reviewer, status: (typeof STATUSES)[number] = "unchecked") =>
+    reviewer.cards(status).map(({ steps }) => {
       const isListed = ({ author, step, end }: Act) =>
         steps.some((each) => each.author === author && each.from < end && step < each.to);
       return new Set(story.acts.filter(isListed));
     });
   const listed = actsIn(late);
   // An editor checks every card at some moment, and then gets the rest of the story.
-  const editor = new Reviewer("editor").receive(story.first);
+  const editor = reader("editor").receive(story.first);
   for (let acts = seed % (story.acts.length + 1); acts > 0; acts--) story.deliverOne(editor);
   const checked = editor.check(true).replica.history.version();
   editor.cards();
   const reopened = actsIn(editor.receive(...story.writers));
   const wasChecked = ({ author, step }: Act) => step < (checked.get(author) ?? 0);
+  // A reporter and another editor do the same, each at a moment of their own, and nobody hears of the others' checks.
+  const checkers = [1, 2].map((level) => {
+    const checker = reader(`checker${level}`).receive(story.first);
+    for (let acts = (seed * (2 + level)) % (story.acts.length + 3); acts > 0; acts--)
+      story.deliverOne(checker);
+    return { level, checker: checker.check(level === 2), had: checker.replica.history.version() };
+  });
+  const desk = reader("desk").receive(...story.writers, ...checkers.map(({ checker }) => checker));
+  const byLevel = STATUSES.map((status) => actsIn(desk, status));
+  const bestCheckOf = (...acts: Act[]) =>
+    Math.max(
+      0,
+      ...checkers
+        .filter(({ had }) => acts.every((it) => it.step < (had.get(it.author) ?? 0)))
+        .map(({ level }) => level),
+    );
+  require("a card is as far as the best check that had both its sides", byLevel
+    .slice(0, bestCheckOf(...story.acts))
+    .flat().length === 0);
   for (const a of story.acts) {
     for (const b of story.acts.filter((each) => wereUnaware(a, each))) {
       const share = (all: Set<Act>[]) => all.some((acts) => acts.has(a) && acts.has(b));
@@ -77,6 +103,9 @@ export function brokenRules(seed: number, shape: Shape): Rule[] {
       else continue;
       require("a check covers only what its checker had", (wasChecked(a) && wasChecked(b)) ||
         share(reopened));
+      require("a card is as far as the best check that had both its sides", share(
+        byLevel.slice(0, bestCheckOf(a, b) + 1).flat(),
+      ));
     }
   }
 
@@ -94,12 +123,12 @@ export function brokenRules(seed: number, shape: Shape): Rule[] {
     }
   }
 
-  const follower = new Reviewer("follower").receive(story.first);
+  const follower = reader("follower").receive(story.first);
   while (story.deliverOne(follower)) follower.cards();
   require("the order of arrival changes no card", follower.summary().join() ===
     late.summary().join());
   for (let edits = 0; edits < 3; edits++) story.edit(follower);
-  const later = new Reviewer("later").receive(follower);
+  const later = reader("later").receive(follower);
   const stillListed = new Set(actsIn(later).flatMap((acts) => [...acts]));
   const isKept = listed.every((acts) => [...acts].every((act) => stillListed.has(act)));
   require("editing on closes no card", isKept);
