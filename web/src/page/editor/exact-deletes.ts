@@ -1,5 +1,6 @@
 import {
   Annotation,
+  ChangeSet,
   EditorState,
   type Extension,
   Facet,
@@ -9,7 +10,9 @@ import {
   type TransactionSpec,
 } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
-import type { AttributedText, Author, Step, Story } from "../../laptop";
+import type { AttributedText, Author, FormattedText, Span, Step, Story } from "../../laptop";
+import { formattedAs } from "../formatting/edit-plan";
+import { copyOf, putOnClipboard } from "../formatting/formatted-copy";
 import { RecentArrivals } from "../recent-arrivals";
 import { READING_MILLIS } from "../review/reading-delay";
 import { CaretSurroundings } from "./caret-surroundings";
@@ -159,6 +162,7 @@ export function exactDeletes(
             only,
             firstUnchosen,
             onWordsKept,
+            transaction.annotation(formattedAs),
           )
         : transaction;
     if (sinceSelected && selected.empty && only && only.from < only.to) {
@@ -254,9 +258,12 @@ export function exactDeletes(
         if (state.readOnly || !firstUnchosen || !clipboardData) return false;
         const { from, to } = state.selection.main;
         const chosen = seenIn(story, { from, to }, firstUnchosen);
-        const text = chosen.map((each) => state.sliceDoc(each.from, each.to)).join("");
+        const whole =
+          story.sectionName === "body"
+            ? copyOf(story.formatting, state.doc, { from, to })
+            : { text: state.sliceDoc(from, to), spans: [] };
         clipboardData.clearData();
-        clipboardData.setData("text/plain", text);
+        putOnClipboard(clipboardData, partsOf(whole, chosen, from));
         // The same steps count as unseen for both, even if a word's second ends just now.
         const change = { from, to, insert: Text.empty };
         view.dispatch(sparing(story, "delete.cut", change, firstUnchosen, onWordsKept), {
@@ -289,6 +296,7 @@ function sparing(
   { from, to, insert }: Replacement,
   firstUnseen: FirstUnseen,
   onSpared: () => void,
+  styles?: { spans: readonly Span[] },
 ): TransactionSpec {
   const deletes = seenIn(story, { from, to }, firstUnseen);
   if (deletes.reduce((sum, each) => sum + each.to - each.from, 0) < to - from) onSpared();
@@ -297,7 +305,29 @@ function sparing(
     selection: { anchor: from + insert.length },
     scrollIntoView: true,
     userEvent,
-    annotations: chosenBefore.of(({ author, step }) => step >= firstUnseen(author)),
+    annotations: [
+      chosenBefore.of(({ author, step }) => step >= firstUnseen(author)),
+      ...(styles ? [formattedAs.of(styles)] : []),
+    ],
+  };
+}
+
+/** @param start the position of the text, by which `parts` are given */
+function partsOf(
+  { text, spans }: FormattedText,
+  parts: readonly Range[],
+  start: number,
+): FormattedText {
+  const gaps = [...parts, { from: start + text.length, to: 0 }].map(({ from }, at) => ({
+    from: (parts[at - 1]?.to ?? start) - start,
+    to: from - start,
+  }));
+  const cuts = ChangeSet.of(gaps, text.length);
+  return {
+    text: parts.map(({ from, to }) => text.slice(from - start, to - start)).join(""),
+    spans: spans
+      .map((span) => ({ ...span, from: cuts.mapPos(span.from), to: cuts.mapPos(span.to) }))
+      .filter(({ from, to }) => from < to),
   };
 }
 

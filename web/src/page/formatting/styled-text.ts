@@ -106,7 +106,8 @@ class StyledText {
       const line = state.doc.lineAt(at);
       const isAwaited = line.length === 0 && at === state.selection.main.head;
       const style = isAwaited ? pending : source.paragraphStyle(line.from, line.to);
-      if (style === "number" && at === viewport.from) items = this.#itemsAbove(state.doc, line);
+      if (style === "number" && (at === viewport.from || at === 1))
+        items = this.#itemsAbove(state.doc, line);
       items = style === "number" && line.text !== "\r" ? items + 1 : 0;
       if (style && line.text !== "\r") {
         const attributes = { class: `style-${style}`, "data-number": String(items) };
@@ -143,7 +144,9 @@ class StyledText {
         text !== "\r" && source.paragraphStyle(from, to) === "number";
       let top = first.number;
       while (top > 1 && isItem(doc.line(top - 1))) top--;
-      const items = first.number - top + (top === 1 ? (source.itemsBefore ?? 0) : 0);
+      // An excerpt may begin with the line break of the item above.
+      const isAtStart = doc.line(top).from <= 1;
+      const items = first.number - top + (isAtStart ? (source.itemsBefore ?? 0) : 0);
       this.#above = { from: doc.line(Math.max(1, top - 1)).from, to: first.from, items };
     }
     return this.#above.items;

@@ -1,7 +1,16 @@
 import { button, element, fill } from "../element";
 import type { ItemHistory } from "./sign-off-history";
-import { Refusal, type Words } from "./sign-offs";
+import { Refusal, type SignOff, type Words } from "./sign-offs";
 import { confirmation, warning } from "./warning";
+
+/** Also while the release that lifts the hold waits for an embargo. */
+export function isHeldForClients(item: ItemHistory): boolean {
+  return item.state === "held" || outOf(item).at(-1)?.kind === "hold";
+}
+
+function outOf({ signOffs, head, until }: ItemHistory): SignOff[] {
+  return signOffs.filter((it) => !it.withdrawn && (until === null || it.id !== head.id));
+}
 
 /**
  * A release after a hold tells clients that the item may be used again, and not that it was wrong.
@@ -19,7 +28,7 @@ export class LiftedHold {
 
   /** Throws a `Refusal` and asks, the first time that the words differ. */
   check(words: Words, headline: string): void {
-    const had = this.#item.signOffs.findLast((it) => it.words && !it.withdrawn);
+    const had = outOf(this.#item).findLast((it) => it.words);
     const isSame = had?.words?.sha256 === words.sha256 && (had.fields.headline ?? "") === headline;
     if (!had || isSame || this.element.hasChildNodes()) return;
     fill(

@@ -171,10 +171,14 @@ function withItsLines(text: string, place: Range): Range {
   return spentBy(text, { from, to: lineEnd < 0 ? text.length : lineEnd, sent: [place] });
 }
 
+/** A tab is kept, since it stands for an empty cell. */
 function trimmed(text: string, range: Range): Range {
-  const words = text.slice(range.from, range.to);
-  const from = range.to - words.trimStart().length;
-  return { from, to: from + words.trim().length };
+  let { from, to } = range;
+  if (!/\S/.test(text.slice(from, to))) return { from, to: from };
+  const isBlank = (at: number) => /[^\S\t]/.test(text.charAt(at));
+  while (isBlank(from)) from++;
+  while (isBlank(to - 1)) to--;
+  return { from, to };
 }
 
 function sentencesIn(text: string): string[] {

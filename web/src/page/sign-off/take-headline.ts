@@ -1,5 +1,5 @@
 import { element } from "../element";
-import { findInvisible } from "./invisible-characters";
+import { checkedInput } from "./checked-input";
 import type { SignOff } from "./sign-offs";
 
 /** The title with which a take keeps the headline that it went out with. It is empty if the story's does that. */
@@ -10,19 +10,11 @@ export function keptTitle({ fields }: SignOff, storyHeadline: string): string {
 
 /** The box for a take's own headline. With nothing in it, the story's goes out. */
 export function takeHeadline(title: string, onInput: () => void): [HTMLInputElement, HTMLElement] {
-  const input = element("input", { maxlength: "4000", dir: "auto", placeholder: "The story’s" });
-  const check = () => {
-    const isClean = findInvisible(input.value).length === 0;
-    input.setCustomValidity(isClean ? "" : "This has invisible characters. Type it again.");
-  };
-  input.value = title;
-  check();
+  const input = checkedInput(title, 4_000);
+  input.placeholder = "The story’s";
   // It is above the words, which the editor may have yet to read.
   input.addEventListener("keydown", (event) => event.key === "Enter" && event.preventDefault());
-  input.addEventListener("input", () => {
-    check();
-    onInput();
-  });
+  input.addEventListener("input", onInput);
   const label = "This take’s own title (optional)";
   return [input, element("label", { class: "take-title" }, label, input)];
 }

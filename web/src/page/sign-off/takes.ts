@@ -1,5 +1,5 @@
 import { parseId, type Story } from "../../laptop";
-import { type AnchoredRange, locate } from "../anchored-range";
+import { type AnchoredRange, locate, placeOf } from "../anchored-range";
 import { formsOf } from "../comments/copied-words";
 import { findExcerpt, looksDeliberate, type Range } from "./excerpt";
 import type { ItemHistory } from "./sign-off-history";
@@ -78,13 +78,31 @@ function trimmedEnd(text: string, from: number, to: number): number {
   return from + text.slice(from, to).trimEnd().length;
 }
 
-/** A take without any further sentences that have been added to its paragraph. */
+/** A take without any whole sentences that have been added to its paragraph, before it or after it. */
 export function spentBy(
   text: string,
   { from, to, sent }: Omit<PlacedTake, "number" | "item">,
 ): Range {
-  const end = sent.find((it) => it.from >= from && it.to <= to)?.to ?? to;
-  const isFollowed =
-    /^\s/.test(text.slice(end, end + 1)) && looksDeliberate(text, { from: end, to: end });
-  return { from, to: isFollowed ? end : to };
+  const own = sent.find((it) => it.from >= from && it.to <= to) ?? { from, to };
+  const partsSentences = (at: number, space: number) =>
+    /\s/.test(text.charAt(space)) && looksDeliberate(text, { from: at, to: at });
+  return {
+    from: partsSentences(own.from, own.from - 1) ? own.from : from,
+    to: partsSentences(own.to, own.to) ? own.to : to,
+  };
+}
+
+/**
+ * What a later version of an excerpt starts from. Words beyond an end that has been deleted may stand in its place, so they stay.
+ *
+ * @param place with all that has been typed against it
+ */
+export function asItNowReads(story: Story, text: string, excerpt: Excerpt, place: Range): Range {
+  const words = anchorOf(excerpt);
+  const own = words && locate(story, words);
+  if (!words || !own || own.from < place.from || own.to > place.to) return place;
+  const spent = spentBy(text, { ...place, sent: [own] });
+  const from = isSome(placeOf(story, words.first)) ? spent.from : place.from;
+  const to = isSome(placeOf(story, words.last)) ? spent.to : place.to;
+  return { from, to };
 }

@@ -1,10 +1,12 @@
 import type { Story } from "../../laptop";
 import { count } from "../format";
+import { sentencesOf } from "../review/sentences";
 import { findExcerpt, looksDeliberate, type Range } from "./excerpt";
 import type { SentWords } from "./sent-words";
 import { HEADLINE_ALONE } from "./sign-off-history";
 import type { SignOff } from "./sign-offs";
-import type { VersionedText } from "./versioned-text";
+import { asItNowReads } from "./takes";
+import { codePoints, type VersionedText } from "./versioned-text";
 
 /** Of the unsent passages that lie before sent words. */
 const MOST_OFFERED = 4;
@@ -28,6 +30,8 @@ export interface Choices {
 interface Situation {
   selection: Range;
   earlier: SignOff | undefined;
+  /** By the ids of their sign-offs. */
+  sentTexts: ReadonlyMap<string, string>;
   isUpdate: boolean;
   /** Whether the editor asked to send a take. */
   wantsTake: boolean;
@@ -44,12 +48,23 @@ export function textChoices(
   const { selection, earlier, isUpdate } = situation;
   const wasHeadline = earlier?.words?.to === 0 && (!isUpdate || earlier.excerpt !== null);
   const wasPart = wasHeadline || Boolean(earlier?.excerpt);
-  const part = wasHeadline
-    ? { from: 0, to: 0 }
-    : (sent.takes.find(({ item }) => item.lastWords.id === earlier?.id) ??
-      (earlier?.excerpt && findExcerpt(story, text, earlier.excerpt)));
+  const place =
+    sent.takes.find(({ item }) => item.lastWords.id === earlier?.id) ??
+    (earlier?.excerpt && findExcerpt(story, text, earlier.excerpt));
+  const part =
+    place && earlier?.excerpt && !wasHeadline
+      ? asItNowReads(story, text, earlier.excerpt, place)
+      : undefined;
+  const sentText = situation.sentTexts.get(earlier?.id ?? "");
+  // Without the text that went out, any growth counts.
+  const hasGrown =
+    part &&
+    (sentText === undefined
+      ? codePoints(text.slice(part.from, part.to)) >
+        (earlier?.words?.to ?? 0) - (earlier?.words?.from ?? 0)
+      : sentencesOf(text.slice(part.from, part.to)).length > sentencesOf(sentText).length);
   const choice = (label: string, { from, to }: Range): Choice => {
-    const isWithin = from === to || (part && from >= part.from && to <= part.to);
+    const isWithin = from === to || (part && !hasGrown && from >= part.from && to <= part.to);
     const isPart = to > from && (situation.wantsTake || to - from < text.length);
     const isTake = earlier ? Boolean(earlier.fields.take) : isPart;
     return { label, from, to, widens: wasPart && !isWithin, isTake };
@@ -81,13 +96,15 @@ export function textChoices(
     return { choices, first, hint: hints.filter(Boolean).join(" ") || undefined };
   }
   const excerpt = part && isSome(part) ? choice("The excerpt as it now reads", part) : undefined;
+  const isLonger = part && place && place.to - place.from > part.to - part.from;
+  const longer = isLonger ? choice("With its new sentences", place) : undefined;
   const whole = text === "" ? undefined : choice("The whole story", { from: 0, to: text.length });
   const selected =
     isSome(selection) && selection.to - selection.from < text.length
       ? choice("The selection", selection)
       : undefined;
   const headline = fields.headline?.trim() ? choice(HEADLINE_ALONE, { from: 0, to: 0 }) : undefined;
-  const choices = [excerpt, whole, selected, headline].filter((it) => it !== undefined);
+  const choices = [excerpt, longer, whole, selected, headline].filter((it) => it !== undefined);
 
   // A headline that was sent alone is updated with the whole story, but corrected or released again alone.
   if (wasHeadline) return { choices, first: (isUpdate && whole) || headline, hint: undefined };

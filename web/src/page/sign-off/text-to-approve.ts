@@ -11,7 +11,7 @@ import { ChangesSinceSent } from "./changes-since-sent";
 import type { Range } from "./excerpt";
 import { fieldList } from "./field-list";
 import { flashAgain, headlineChange, latestWordsOf, urgencyChange } from "./field-warnings";
-import { raisedFigures, styledExcerpt } from "./formatting-to-approve";
+import { cutRow, raisedFigures, styledExcerpt } from "./formatting-to-approve";
 import { invisibleBadges } from "./invisible-badges";
 import { findInvisible } from "./invisible-characters";
 import { repeatWarning, uncomparedWarning } from "./repeat-warnings";
@@ -46,7 +46,7 @@ export interface TextToApproveOptions {
   isUpdate: boolean;
   wantsTake: boolean;
   entered: Entered;
-  /** Those that `SentWords` needs. */
+  /** As `fetchSentTexts` gives them. */
   sentTexts: ReadonlyMap<string, string>;
   /** Whether the story has all that was saved before the editor asked. */
   isUpToDate: boolean;
@@ -258,6 +258,7 @@ export class TextToApprove {
         this.#newHeadline,
         this.#urgency(choice),
         raisedFigures(this.#versionedText, choice),
+        cutRow(this.#versionedText, choice),
         this.#invisibleCharacters(choice, rangeNow),
       );
       this.#cardWarning = cardWarning;

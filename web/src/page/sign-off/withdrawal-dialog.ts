@@ -35,8 +35,7 @@ export function askToWithdraw(
     state !== "killed" && (kind === "kill" || state !== "held");
   const others = (history.items ?? []).filter((it) => it.uri !== item.uri && needsIt(it));
   const [every, only] = [radio(), radio()];
-  const [reason, reasonLabel] = reasonField(true);
-  reason.value = lastReason ?? "";
+  const [reason, reasonLabel] = reasonField(true, lastReason ?? "");
   const noHeadline = element("input", { type: "checkbox" });
   noHeadline.checked = hadNoHeadline;
   const shown = new Set([item, ...others].map(({ uri }) => uri));
