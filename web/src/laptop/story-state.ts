@@ -42,6 +42,11 @@ export function standingHandIns(history: History): Field[] {
   return [...handIns.values()].filter((handIn) => !takenBack.has(spellId(handIn)));
 }
 
+/** Whether the last change to the state took a hand-in back. */
+export function isSentBack(history: History): boolean {
+  return history.field(STATE_FIELD)?.value.startsWith(TAKE_BACK) ?? false;
+}
+
 export function isHandIn(edit: Edit): boolean {
   return edit.kind === "field" && edit.name === STATE_FIELD && edit.value === "ready";
 }

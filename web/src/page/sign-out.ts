@@ -17,6 +17,7 @@ import { forgetCopies } from "./offline/copies";
 import { changeToken, SIGN_IN_PATH } from "./oidc-provider";
 import { forgetReadingPositions } from "./story/stored-places";
 import { currentToken, currentUser, describeLeaverWith, onTokenChange } from "./token";
+import { forgetBegunStory } from "./urls";
 
 /** What a restored cluster says to an old token. What the old cluster saved may then be lost. */
 const TOKEN_OF_ANOTHER_CLUSTER = "the token is not one of this cluster";
@@ -138,6 +139,7 @@ export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undef
     leaving = true;
     hideUntilReload();
     forgetReadingPositions();
+    forgetBegunStory();
     await laptop?.stop();
     await eraseSavedStories(await leaver());
     loadAgain();

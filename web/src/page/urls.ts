@@ -28,6 +28,11 @@ export function newStoryId(prefix = ""): string {
   return id;
 }
 
+/** It may be that of a private story. */
+export function forgetBegunStory(): void {
+  remember("begun", undefined);
+}
+
 /** Whether this is the id that this browser drew last. */
 export function wasBegunHere(id: string): boolean {
   return recall("begun") === id;

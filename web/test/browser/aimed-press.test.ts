@@ -145,7 +145,9 @@ test.each([
   "a click takes the line that was seen, though its user %s just after %i lines have come above it",
   async (_, lines, key) => {
     const { ana, ben, spot } = await restingOnTheToll();
-    await ana.caretAfter("Lisbon");
+    await ana.editor.focus();
+    await ana.press("ControlOrMeta+Home");
+    await ana.press("ArrowRight", "Lisbon".length);
     await ben.press("ControlOrMeta+Home");
     const pasted = "Porto is calm.\n".repeat(lines);
     // The page's clock stands still, so that the key comes in time however slow the machine is.

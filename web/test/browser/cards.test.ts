@@ -295,6 +295,7 @@ test("and one inside a headline that a colleague moved to the body, which left i
   await ana.press("ArrowLeft", "a suspect".length);
   await ana.press("Backspace", "not ".length);
   await ana.shows("Smith is a suspect", ana.headline);
+  await ben.read();
   await ben.headline.focus();
   await ben.press("ControlOrMeta+a");
   await ben.press("Delete");

@@ -366,3 +366,15 @@ test("a deleted figure's comment stays off another that is pasted", async () => 
 
   expect(await lit.allTextContents(), "lit up").toEqual(["Police"]);
 });
+
+test("a comment follows its words through a cut and a paste as plain text", async () => {
+  const [ana, dev] = await twoWithTheDraft();
+  await comment(dev, "12 people", "Source?");
+  await highlighted(ana, "12 people");
+  await ana.select("At least 12 people died. ");
+
+  for (const key of ["Control+x", "Control+End", "Enter", "Control+Shift+v"]) await ana.press(key);
+
+  await dev.shows("The minister said he would resign.\nAt least 12 people died. ");
+  await highlighted(dev, "12 people");
+});

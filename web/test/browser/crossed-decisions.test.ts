@@ -4,7 +4,7 @@ import { expectNothingFromAxe } from "./support/accessibility";
 import { arrive, savedText } from "./support/fixtures";
 import { acceptFirst, desk, offers, threads } from "./support/suggesting";
 import type { Tab } from "./support/tab";
-import { replace, twoWith, warnings } from "./support/two-writers";
+import { apartWith, replace, twoWith, warnings } from "./support/two-writers";
 
 async function suggested21() {
   const { ana, dev } = await desk();
@@ -96,4 +96,107 @@ test("deleting the original of a copy that lacks a colleague's correction opens 
   for (const tab of [ana, ben]) await expect.poll(() => tab.cardCount()).toBe(1);
   await ben.press("F8");
   await ben.page.getByText("a copy of them elsewhere lacks the change by ana").waitFor();
+});
+
+test.each([
+  ["the same Keep", "ana", "At least 14 people died."],
+  ["opposite Keeps", "ben", "At least 15 people died."],
+])("%s at once leave a wording that somebody kept, and the card open", async (_, bens, kept) => {
+  const [ana, ben] = await apartWith(
+    "At least 12 people died.",
+    (ana) => replace(ana, "12", "14"),
+    (ben) => (bens === "ana" ? replace(ben, "died", "drowned") : replace(ben, "12", "15")),
+  );
+  for (const tab of [ana, ben]) {
+    await expect.poll(() => tab.cardCount()).toBe(1);
+    await tab.press("F8");
+  }
+  ana.proxy.cut();
+  await ana.button("Keep ana’s wording").click();
+  await ben.button(`Keep ${bens}’s wording`).click();
+  await ana.shows("At least 14 people died.");
+  await ben.says("Saved");
+
+  ana.proxy.mend();
+
+  await ana.says("Saved");
+  await expect.poll(() => ben.cardCount()).toBe(1);
+  await expect.poll(() => savedText()).toBe(kept);
+  for (const tab of [ana, ben]) await tab.cards([kept]);
+});
+
+test("a paragraph that two people restore at once is there once, and has a card", async () => {
+  const draft = "One.\nThe mayor spoke.\nEnd.";
+  const [ana, ben] = await twoWith(draft);
+  await replace(ben, "The mayor spoke.", "");
+  await ana.shows("One.\n\nEnd.");
+  ana.proxy.cut();
+  for (const tab of [ana, ben]) {
+    await tab.button("History").click();
+    await tab.press("Home");
+    await tab.button("Restore this version").click();
+    await tab.shows(draft);
+  }
+  await ben.says("Saved");
+
+  ana.proxy.mend();
+
+  await ana.says("Saved");
+  await expect.poll(() => savedText()).toBe(draft);
+  for (const tab of [ana, ben]) await tab.cards(["The mayor spoke."]);
+});
+
+test("a card shows changes at both ends of a long sentence", async () => {
+  const [ana] = await apartWith(
+    `First ${"and so on ".repeat(150)}the toll is 12.`,
+    (ana) => replace(ana, "12", "14"),
+    async (ben) => {
+      await replace(ben, "First", "Then");
+      await replace(ben, "12", "15");
+    },
+  );
+  await expect.poll(() => ana.cardCount()).toBe(1);
+
+  await ana.press("F8");
+
+  const typed = () => ana.page.locator(".card blockquote ins").allTextContents();
+  await expect.poll(async () => (await typed()).sort()).toEqual(["14", "15", "Then"]);
+});
+
+test("a writer is told when a suggestion that she has left stops fitting, and can copy its words", async () => {
+  const { ana, dev } = await desk();
+  await dev.editor.focus();
+  await dev.press("Control+End");
+  await dev.type("\nHe denies it.\nA trial is due.");
+  await offers(ana, "¶He denies it.¶A trial is due.");
+  await dev.press("Control+Home");
+
+  await replace(ana, "police say", "police said");
+
+  await dev.page.getByText("The words under your suggestion have changed").waitFor();
+  await dev.button("Show").click();
+  await threads(dev).locator("blockquote").click();
+  expect(await dev.page.evaluate(() => String(getSelection()).trim())).toBe(
+    "He denies it.\nA trial is due.",
+  );
+  await expectNothingFromAxe(dev);
+});
+
+test("an undo leaves an embargo that a colleague has moved and moved back", async () => {
+  const [ana, ben] = await twoWith("Smith has won.");
+  const embargoOf = ({ page }: Tab) => page.locator("input[name=embargo]");
+  for (const [setter, other, time] of [
+    [ana, ben, "2099-05-01T06:00"],
+    [ben, ana, "2099-05-02T09:00"],
+    [ben, ana, "2099-05-01T06:00"],
+  ] as const) {
+    await embargoOf(setter).fill(time);
+    await setter.editor.focus();
+    await expect.poll(() => embargoOf(other).inputValue()).toBe(time);
+  }
+
+  await ana.press("Control+z");
+
+  await ana.page.getByText("That edit was not undone.").waitFor();
+  expect(await embargoOf(ana).inputValue()).toBe("2099-05-01T06:00");
 });

@@ -217,6 +217,48 @@ test("with no cluster the desk says so, shows this laptop's stories, and recover
   await ana.page.getByText("The desk cannot be reached").waitFor({ state: "detached" });
 });
 
+test("a story that was sent back leaves its writer's list once it is signed off as it stands", async () => {
+  const [dev, ben] = await Promise.all([arrive("dev"), arrive("ben")]);
+  await dev.paste("Two nil.");
+  await dev.button("Ready for the desk").click();
+  await ben.button("Back to draft").click();
+  const desk = await atTheDesk("dev");
+  await desk.button("For me").click();
+  await rowOf(desk).getByText("Sent back to you").waitFor({ timeout: 40_000 });
+
+  await openSignOff(ben);
+  await ben.button("Send to the wire").click();
+
+  await rowOf(desk).waitFor({ state: "detached" });
+});
+
+test("on a phone, a row's embargo, date, first words and button do not cover each other", async () => {
+  const ana = await arrive("ana");
+  await ana.paste("أعلنت الشركة اليوم عن نتائجها السنوية التي فاقت توقعات المحللين في السوق");
+  await ana.page.getByLabel("Urgency").selectOption("2");
+  await ana.page.locator("input[name=embargo]").fill("2099-01-06T09:30");
+  await ana.says("Saved");
+  const desk = await ana.machine.visit(cluster.node(0).url);
+  await desk.page.setViewportSize({ width: 340, height: 700 });
+  await rowOf(desk).getByText("Embargo until").waitFor({ timeout: 40_000 });
+
+  const covered = await rowOf(desk).evaluate((row) => {
+    const parts = [
+      ...(row.closest("li")?.querySelectorAll(".tags > *, .when, .opening, .keep") ?? []),
+    ];
+    const meet = (a: DOMRect, b: DOMRect) =>
+      a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
+    return parts.flatMap((a, at) =>
+      parts
+        .slice(at + 1)
+        .filter((b) => meet(a.getBoundingClientRect(), b.getBoundingClientRect()))
+        .map((b) => `${a.className} and ${b.className}`),
+    );
+  });
+
+  expect(covered).toEqual([]);
+});
+
 test("a story that is sent back is for its writer, and one that is signed off is not", async () => {
   const [dev, ben] = await Promise.all([arrive("dev"), arrive("ben")]);
   await dev.paste("Two nil.");

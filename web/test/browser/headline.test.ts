@@ -77,6 +77,7 @@ test("a composition in the headline outlives a colleague's keys", async () => {
 test("a headline written offline does not replace a newer one", async () => {
   const [ana, ben] = await twoInTheHeadline();
   ana.proxy.cut();
+  await ben.read();
   for (const tab of [ana, ben]) await tab.press("ControlOrMeta+a");
   await ana.type("12 dead");
   await ben.type("Toll rises to 30");
@@ -151,6 +152,7 @@ test.each([
   ana.proxy.mend();
   const box = section === "body" ? ana.editor : ana.headline;
   await box.locator(".missed").first().waitFor();
+  await ana.read();
 
   await box.press("ControlOrMeta+a");
   await ana.type("Mended");
@@ -192,6 +194,7 @@ test("a hostile headline of a million characters breaks neither the page, the de
   expect((await row.boundingBox())?.height).toBeLessThan(200);
 
   await ana.page.bringToFront();
+  await ana.read();
   await ana.headline.focus();
   await ana.press("ControlOrMeta+a");
   await ana.type("Mended");

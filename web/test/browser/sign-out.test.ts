@@ -113,6 +113,20 @@ async function signOutOnAnErrorPage(token: string): Promise<Tab> {
   return ana;
 }
 
+test("signing out leaves no trace of the story that she began", async () => {
+  const home = await (await arrive("ana")).machine.visit(desk);
+  await home.button("New story").click();
+  await home.editor.fill("Acme buys Zenith.");
+  await home.says("Saved");
+  const id = String(new URL(home.page.url()).pathname.split("/").at(-1));
+  await home.page.goto(desk);
+
+  await home.button("Sign out").click();
+
+  await home.page.getByText("Sign in to the desk").waitFor();
+  expect(await home.page.evaluate(() => JSON.stringify(localStorage))).not.toContain(id);
+});
+
 test("signing out on an error page erases her stories too", async () => {
   const ana = await signOutOnAnErrorPage(tokenOf("ana"));
 

@@ -1,6 +1,7 @@
 /**
  * A cut or a copy puts a token on the clipboard, which names the characters that it took. So a paste
- * knows where its words came from, in any tab, and never has to guess that from how they read.
+ * knows where its words came from, in any tab, and never has to guess that from how they read. A paste as
+ * plain text gets no token, so it has that of this tab's last cut or copy if its text is exactly that.
  */
 import { type EditorState, type Extension, Facet } from "@codemirror/state";
 import { ViewPlugin } from "@codemirror/view";
@@ -37,6 +38,7 @@ export function clipboardTokens(
 ): Extension {
   const owner = `${story.id} ${user}`;
   let paste: ClipboardEvent | undefined;
+  let last: { text: string; token: Token } | undefined;
   const listeners = ViewPlugin.define((view) => {
     const listening = new AbortController();
     const { signal } = listening;
@@ -48,9 +50,11 @@ export function clipboardTokens(
       origins = wanted ? wanted.selectedOrigins() : originsIn(story, state.selection.main);
     };
     const write = ({ clipboardData, type }: ClipboardEvent) => {
-      if (!clipboardData?.getData("text/plain")) return;
+      const text = clipboardData?.getData("text/plain");
+      if (!clipboardData || !text) return;
       const suggestion = type === "cut" ? suggestionOfCut() : undefined;
-      clipboardData.setData(TOKEN_TYPE, spellToken(owner, { origins, suggestion }));
+      last = { text, token: { origins, suggestion } };
+      clipboardData.setData(TOKEN_TYPE, spellToken(owner, last.token));
     };
     for (const type of ["copy", "cut"] as const) {
       // A cut has deleted the words by the time that it bubbles.
@@ -65,7 +69,12 @@ export function clipboardTokens(
   });
   const current = () => {
     const data = paste?.eventPhase === Event.NONE ? undefined : paste?.clipboardData;
-    return data ? parseToken(owner, data.getData(TOKEN_TYPE)) : undefined;
+    if (!data) return undefined;
+    if (data.types.includes(TOKEN_TYPE)) return parseToken(owner, data.getData(TOKEN_TYPE));
+    // Windows ends the clipboard's lines in its own way.
+    return data.getData("text/plain").replaceAll("\r\n", "\n") === last?.text
+      ? last.token
+      : undefined;
   };
   return [listeners, tokenOfEvent.of(current)];
 }

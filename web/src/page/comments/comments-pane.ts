@@ -75,6 +75,8 @@ export class CommentsPane implements Pane {
   #which: "open" | "resolved" = "open";
   #limit = PAGE;
   #current: Thread | undefined;
+  /** The user's open suggestions that could be accepted at the last refresh. */
+  #fitting = new Set<Thread>();
   /** The keys of the suggested parts that the selection ends in, which the editor draws itself. */
   #unfinished: string[] = [];
   /** What a new comment would be about. */
@@ -195,6 +197,28 @@ export class CommentsPane implements Pane {
         .map((change) => ({ ...withSpans(this.#story, view.state.doc, change), user }));
     });
     showSuggestions(view, suggested);
+    this.#tellOfStranded(view.state.doc);
+  }
+
+  /** The user's own suggestion leaves the text once it no longer fits. Suggest itself tells of the one being typed. */
+  #tellOfStranded(doc: Text): void {
+    if (!this.#threads.isRead) return;
+    const fitted = this.#fitting;
+    const open = this.#threads
+      .startedBy(this.#user)
+      .filter((it) => !it.resolved && it.parts.length > 0)
+      .slice(-MAX_HIGHLIGHTED);
+    this.#fitting = new Set(open.filter(({ parts }) => changesOf(this.#story, parts)));
+    const isBeingTyped = ({ parts }: Thread) =>
+      parts.some(({ id }) => this.#unfinished.includes(spellId(id)));
+    const stranded = open.findLast(
+      (it) => fitted.has(it) && !isBeingTyped(it) && this.#fitOf(it, doc) === "nothing",
+    );
+    if (!stranded) return;
+    const title = "The words under your suggestion have changed, so it cannot be accepted.";
+    offerThread(this.#notices, title, stranded.parts[0]?.text ?? "", () =>
+      this.#showThread(stranded),
+    );
   }
 
   onSuggested(unfinished: readonly Id[]): void {

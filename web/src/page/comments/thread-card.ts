@@ -37,6 +37,8 @@ export class ThreadCard {
   readonly #actions: ThreadActions;
   readonly #quote: HTMLElement;
   readonly #fate = element("p", { class: "remark fate", dir: "auto" });
+  /** The quote is a button, and so cannot be selected. */
+  readonly #strandedWords = element("div", { class: "stranded-words" });
   readonly #messages = element("div");
   readonly #outcome = element("div", { class: "outcome" });
   readonly #readingDelay = new ReadingDelay(this.#outcome);
@@ -65,6 +67,7 @@ export class ThreadCard {
       },
       passage || isSuggestion ? this.#quote : element("p", { class: "eyebrow" }, "The whole story"),
       this.#fate,
+      this.#strandedWords,
       this.#messages,
       element("div", { class: "foot" }, !actions.readOnly && this.#composer.element, this.#outcome),
       isSuggestion && this.#failure,
@@ -109,6 +112,15 @@ export class ThreadCard {
     this.#seen = replies.length;
     this.#wording = wording;
     fill(this.#quote, ...this.#actions.quote());
+    const isStranded = isSuggestion && !resolved && fits === "nothing";
+    const words = isStranded
+      ? thread.parts.map(({ text }) => text).filter((it) => /\S/.test(it))
+      : [];
+    fill(
+      this.#strandedWords,
+      words.length > 0 && element("p", { class: "remark" }, "Its new words, to copy:"),
+      ...words.map((text) => element("blockquote", { dir: "auto" }, text)),
+    );
     const hadFocus = this.element.contains(document.activeElement);
     const hidden = replies.length - this.#limit;
     const showEarlier = () => {

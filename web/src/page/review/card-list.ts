@@ -187,32 +187,35 @@ export class CardList {
    * while a copy of its words stands elsewhere, which this does nothing to mend.
    */
   #keep(words: string): void {
-    const { story, cards, views, finish } = this.#options;
+    const { story, cards, finish } = this.#options;
     finish();
     const card = this.stepper.place;
     const wordings = card ? wordingsOf(story.replica, card, writersIn(story)) : [];
     const wording = wordings.find(({ text }) => text === words);
-    if (
-      card &&
-      wording &&
-      !this.#shiftsCells(card, wording) &&
-      this.#summaryOf(card, wordings) === this.#shown?.summary
-    ) {
-      const view = views.get(card.section) as EditorView;
-      const { doc } = view.state;
-      const spans = card.section === "body" ? stylesRestoredBy(story, wording.splices) : [];
-      const annotations = [
-        alreadyChosen.of(true),
-        formattedAs.of({ spans }),
-        typedAgain.of(wording.splices.flatMap(({ letters }) => letters)),
-      ];
-      let steps: readonly IdRange[] = [];
-      story.transact(() => {
-        view.dispatch({ changes: wording.splices, userEvent: RESOLVE, annotations });
-        if (view.state.doc !== doc) steps = this.#options.annotations.keep(card.steps);
-      });
+    if (card && wording && this.#summaryOf(card, wordings) === this.#shown?.summary) {
+      const steps = this.give(card, wording);
       if (steps.length > 0 && cards.hints.copiesOf(card).length === 0) this.#check(steps);
     }
     this.stepper.refresh();
+  }
+
+  /** Makes a card read so. Returns what a check of that must list, which is nothing if it was refused. */
+  give(card: Card, wording: Wording): readonly IdRange[] {
+    if (this.#shiftsCells(card, wording)) return [];
+    const { story, views } = this.#options;
+    const view = views.get(card.section) as EditorView;
+    const { doc } = view.state;
+    const spans = card.section === "body" ? stylesRestoredBy(story, wording.splices) : [];
+    const annotations = [
+      alreadyChosen.of(true),
+      formattedAs.of({ spans }),
+      typedAgain.of(wording.splices.flatMap(({ letters }) => letters)),
+    ];
+    let steps: readonly IdRange[] = [];
+    story.transact(() => {
+      view.dispatch({ changes: wording.splices, userEvent: RESOLVE, annotations });
+      if (view.state.doc !== doc) steps = this.#options.annotations.keep(card.steps);
+    });
+    return steps;
   }
 }

@@ -7,6 +7,10 @@ import type { Range } from "./sentences";
 import { type WriterOf, writersIn } from "./writers";
 
 const MAX_SHOWN_LENGTH = 600;
+/** A card's first change is at most 8,192 characters from its start. */
+const MAX_READ_LENGTH = 20_000;
+/** In a longer passage, this much is shown on each side of a change. */
+const BESIDE_LENGTH = 60;
 const MAX_QUOTED_LENGTH = 80;
 const MAX_PEOPLE = 8;
 
@@ -29,13 +33,17 @@ export function describePassage(
 ): Node[] {
   const range = { from: place.from, to: place.to };
   const from = Math.max(0, range.from - contextLength);
-  const to = Math.min(story.length, range.to + contextLength, from + MAX_SHOWN_LENGTH);
+  const room = contextLength > 0 ? MAX_SHOWN_LENGTH : MAX_READ_LENGTH;
+  const to = Math.min(story.length, range.to + contextLength, from + room);
   const parts = partsOf(story.stretches(from, to, isPast), from, to, (stretch, deed) => {
     const inPlace = stretch.at <= range.to && stretch.at + stretch.length >= range.from;
     return inPlace && concerns(deed);
   });
   if (contextLength > 0) trimToWords(parts, from > 0, to < story.length);
-  else if (to < range.to) parts.push({ text: " …", verb: undefined, deeds: [] });
+  else {
+    const isCut = to - from > MAX_SHOWN_LENGTH && abridge(parts);
+    if (isCut || to < range.to) parts.push({ text: " …", verb: undefined, deeds: [] });
+  }
   const writerOf = writersIn(story);
   return [
     element("blockquote", { dir: "auto" }, ...parts.map((part) => tracked(part, writerOf))),
@@ -76,6 +84,25 @@ function partsOf(
     else if (next.text !== "") parts.push(next);
   }
   return parts;
+}
+
+/** Leaves out the middle of what is untouched, and then the last parts if there are too many. Says whether it did that. */
+function abridge(parts: Part[]): boolean {
+  let length = 0;
+  for (const [index, part] of parts.entries()) {
+    if (length > 2 * MAX_SHOWN_LENGTH) {
+      parts.length = index;
+      return true;
+    }
+    const { text, verb } = part;
+    if (!verb && text.length > 3 * BESIDE_LENGTH) {
+      const head = text.slice(0, BESIDE_LENGTH).replace(/\s\S*$/, "");
+      const tail = text.slice(-BESIDE_LENGTH).replace(/^\S*\s/, "");
+      part.text = `${head} […] ${tail}`.toWellFormed();
+    }
+    length += Math.min(part.text.length, MAX_SHOWN_LENGTH);
+  }
+  return false;
 }
 
 /** Cuts the context at a paragraph's edge if there is one, and otherwise between two words. */

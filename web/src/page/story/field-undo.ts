@@ -12,16 +12,20 @@ interface FieldStep {
   from: string;
   to: string;
   action: number;
+  /** How many changes colleagues had made to the field by then. */
+  othersChanges: number;
 }
 
 /** The undo steps of the fields that are replaced whole. All that is typed at one visit is one step. */
 export class FieldUndo {
   readonly #story: Story;
   readonly #order: UndoOrder;
+  readonly #user: string;
   readonly #steps: Record<Direction, FieldStep[]> = { undo: [], redo: [] };
   #growing: FieldStep | undefined;
 
-  constructor(story: Story, order: UndoOrder) {
+  constructor(story: Story, order: UndoOrder, user: string) {
+    this.#user = user;
     this.#story = story;
     this.#order = order;
     order.include((direction) => this.#nextSteps(direction));
@@ -33,8 +37,13 @@ export class FieldUndo {
   readonly setField: SetField = (name, to) => {
     const from = this.#story.field(name);
     this.#story.setField(name, to);
-    if (this.#growing?.name !== name || this.#growing.to !== from) {
-      this.#growing = { name, from, to, action: 0 };
+    const othersChanges = this.#othersChanges(name);
+    if (
+      this.#growing?.name !== name ||
+      this.#growing.to !== from ||
+      this.#growing.othersChanges !== othersChanges
+    ) {
+      this.#growing = { name, from, to, action: 0, othersChanges };
       this.#steps.undo.push(this.#growing);
     }
     Object.assign(this.#growing, { to, action: this.#order.action });
@@ -51,13 +60,21 @@ export class FieldUndo {
     }));
   }
 
+  #othersChanges(name: Name): number {
+    return this.#story
+      .fieldChanges((it) => it === name)
+      .filter(({ set }) => set.author.user !== this.#user).length;
+  }
+
   #take(step: FieldStep, direction: Direction): Skipped | undefined {
     const { name, from, to } = step;
-    const reverse = { name, from: to, to: from, action: this.#order.action };
+    const reverse = { ...step, from: to, to: from, action: this.#order.action };
     this.#steps[direction] = this.#steps[direction].filter((each) => each !== step);
     this.#growing = undefined;
     // A colleague's later value is not the user's to undo, so the step is spent with no change.
-    if (this.#story.field(name) !== to) return { places: [to], isAll: true };
+    // That holds even if it is this value again.
+    if (this.#story.field(name) !== to || this.#othersChanges(name) !== step.othersChanges)
+      return { places: [to], isAll: true };
     this.#steps[direction === "undo" ? "redo" : "undo"].push(reverse);
     this.#story.setField(name, from);
     return undefined;

@@ -29,7 +29,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
   const { onRefused } = listener;
   spellOutPastesInBoxes(listener.onDoubt);
   const undoOrder = new UndoOrder(story, () => views, notices);
-  const { setField } = new FieldUndo(story, undoOrder);
+  const { setField } = new FieldUndo(story, undoOrder, member.user);
   const setIfAllowed: SetField = (name, value) => {
     notices.set("refused embargo", undefined);
     if (name === "embargo" && !laptop.isEditor && isShortened(story.field(name), value))
