@@ -301,6 +301,21 @@ final class ArchivingOracleTest {
         .allMatch(it -> it.isClosed() == isClosed);
   }
 
+  @Test
+  void theSuccessorOfAStoryThatWasOpenedAgainIsClosedByTheNextLoss() throws Exception {
+    type();
+    AccessRecord list = recordOf(1L << 40, AccessLevel.WRITE, LossStamp.NONE);
+    AccessRecord opening =
+        StoryAccess.of(ORIGIN, List.of(list), LossStamp.NONE).next(2L << 40, "ana", 2, List.of());
+    cluster.story(ORIGIN).apply(list.asEdit());
+    cluster.story(ORIGIN).apply(opening.asEdit());
+
+    String next = archive(() -> {}, false);
+
+    assertThat(StoryAccess.in(next, cluster.story(next), LossStamp.NONE).isRestricted()).isFalse();
+    assertThat(StoryAccess.in(next, cluster.story(next), new LossStamp(5, 0)).isClosed()).isTrue();
+  }
+
   private static AccessRecord recordOf(long id, AccessLevel anas, LossStamp stamp) {
     var list = new AccessList(Map.of("ana", anas), Map.of());
     return new AccessRecord(id, "ana", id >> 40, List.of(), 0, List.of(list), stamp);

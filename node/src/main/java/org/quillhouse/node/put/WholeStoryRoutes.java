@@ -1,5 +1,6 @@
 package org.quillhouse.node.put;
 
+import java.util.List;
 import java.util.SortedSet;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.config.Json;
@@ -14,8 +15,10 @@ import org.quillhouse.node.ninjs.NinjsWriter;
 import org.quillhouse.node.ninjs.WholeStory;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.AccessPolicy;
+import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.access.UserAction;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.sync.node.feature.StoryReads;
 import tools.jackson.databind.JsonNode;
 
@@ -34,7 +37,12 @@ record WholeStoryRoutes(StoryReads reads, TextRenderer renderer) {
             id,
             (history, text) -> {
               StoryAccess access = StoryAccess.in(id, history, reads.lastLossOf(id));
-              if (access.isClosed() && request.may(UserAction.ADMINISTER)) {
+              boolean isArchived = !request.may(UserAction.FIND);
+              if (access.isClosed() && isArchived) {
+                // Nobody confirms its list, so it stays for admins alone.
+                access =
+                    StoryAccess.of(id, List.of(AccessRecord.FOR_UNREADABLE_LIST), LossStamp.NONE);
+              } else if (access.isClosed() && request.may(UserAction.ADMINISTER)) {
                 // Its list may be out of date, and an import would put that in force.
                 throw HttpProblem.notNow(
                     "Not now, because " + AccessPolicy.AwaitsConfirm.REASON + ".");

@@ -69,6 +69,9 @@ class ClosedStoriesTest {
       assertThat(cluster.confirm()).contains("Confirmed the access lists of 3 stories.");
       assertThat(ben.status("/stories/secret/text")).isEqualTo(200);
       assertThat(ben.status("/stories/rates/text")).as("an archived story").isEqualTo(403);
+      assertThat(root.json("/stories/rates").toString())
+          .as("its export, whose list nobody has confirmed")
+          .contains("A source says so.", "\\\"users\\\":{}");
       assertThat(otto.status("/stories/secret/text")).isEqualTo(404);
       awaitListed(ben, "plain", "reopened", "secret", successor);
       awaitListed(otto, "plain", "reopened");

@@ -142,6 +142,50 @@ class RestoreIsAMergeTest {
     assertThat(saved().text()).isEmpty();
   }
 
+  /// The cluster cannot tell such receipts from those of a copy that differs.
+  @Test
+  void receiptsOfAKeyThatTheBackupLacksDoNotBarASoundCopy() {
+    Journalist ana = arrive("ana");
+    Journalist ben = arrive("ben");
+    List<byte[]> backup = backUpAndGoOn(ana, ben);
+    ana.tampering = RestoreIsAMergeTest::underAnotherKey;
+    ben.tampering = RestoreIsAMergeTest::underAnotherKey;
+    cluster.restore(STORY, backup, true);
+
+    ana.laptop.online();
+    ben.catchUp();
+    ana.catchUp();
+    ana.typeAfter("guilty.", " Ten years.");
+
+    assertThat(saved().text()).isEqualTo("Verdict: not guilty. Ten years.");
+    assertThat(ana.story.whyNotSaving()).isEmpty();
+  }
+
+  private static Request underAnotherKey(Request request) {
+    return request instanceof Request.ShowReceipts(int id, boolean more, var receipts)
+        ? new Request.ShowReceipts(
+            id,
+            more,
+            receipts.stream()
+                .map(it -> new Receipt(it.issuer(), it.author(), it.count(), ~it.tag()))
+                .toList())
+        : request;
+  }
+
+  @Test
+  void aNodeKeepsNoReceiptsOnceItHasCheckedThem() {
+    Journalist cleo = arrive("cleo");
+    List<byte[]> backup = backUpAndGoOn(arrive("ana"), arrive("ben"));
+    cleo.laptop.offline();
+    cluster.restore(STORY, backup, true);
+
+    cleo.catchUp();
+    cluster.pass(1_000);
+
+    assertThat(cleo.story.isLive()).isTrue();
+    assertThat(cluster.servers).allMatch(it -> it.node.quotas().get(Limit.KEPT_BYTES).used() == 0);
+  }
+
   @Test
   void aCopyIsNotCalledLiveIfAnAuthorHasPutOtherWordsUnderItsIds() {
     Journalist cleo = arrive("cleo");

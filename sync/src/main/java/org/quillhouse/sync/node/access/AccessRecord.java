@@ -55,6 +55,11 @@ public record AccessRecord(
     return id & ~TRY_BITS;
   }
 
+  /// Whether other records came before this one, in this story or in the one that it carries on.
+  boolean followsOthers() {
+    return !replaces.isEmpty() || by.equals(AccessPolicy.ARCHIVE_USER);
+  }
+
   /// Whether this gives everybody at least what `other` does.
   boolean admitsAllOf(AccessRecord other) {
     return lists.stream().allMatch(list -> other.lists.stream().anyMatch(list::includes));

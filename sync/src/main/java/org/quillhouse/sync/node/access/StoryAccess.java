@@ -54,7 +54,7 @@ public final class StoryAccess {
     boolean wasEverRestricted =
         ownerTag.isPresent()
             || !lists.isEmpty()
-            || standing.stream().anyMatch(it -> !it.replaces().isEmpty());
+            || standing.stream().anyMatch(AccessRecord::followsOthers);
     isClosed = wasEverRestricted && !standing.stream().allMatch(this::isSettled);
   }
 

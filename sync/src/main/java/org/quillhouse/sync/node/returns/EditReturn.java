@@ -26,7 +26,8 @@ import org.quillhouse.text.edit.Id;
 /// A receipt can be checked only once all its steps have been seen, and those may be a whole story.
 /// So the node fetches them twice, a batch at a time. The first pass checks the receipts, and keeps
 /// a checksum of each batch. The second gives each batch that is still the same to the story's
-/// ordinary admission, and waits until it is saved. No more than one batch is ever in memory.
+/// ordinary admission, and waits until it is saved. No more than one batch is ever in memory. If
+/// any receipts were false, a [CopyComparison] comes last.
 ///
 /// A round that cannot go on is begun again later, from what is saved by then. For the node's
 /// thread.
@@ -67,8 +68,11 @@ public final class EditReturn {
 
     boolean isOverRate();
 
-    /// Asks for memory until the subscription ends, and ends it at once if there is none.
+    /// Asks for memory until [#release], and ends the subscription at once if there is none.
     boolean tryKeep(long bytes);
+
+    /// Gives back all that was kept. The subscription's end does so too.
+    void release();
 
     boolean isOpen();
   }
@@ -79,6 +83,7 @@ public final class EditReturn {
     CHECKING,
     TAKING,
     SAVING,
+    COMPARING,
     /// Some edits build on steps for which this laptop has no true receipt.
     WAITING,
     /// The round has failed.
@@ -104,6 +109,8 @@ public final class EditReturn {
   private Phase phase = Phase.DONE;
   private ReceiptCheck check;
   private ProvenSteps proven;
+  private CopyComparison comparison;
+  private boolean areMoreReceiptsComing;
 
   /// What the next Fetch names: where to begin, or nothing to go on.
   private List<Id> fetchFrom = List.of();
@@ -119,14 +126,21 @@ public final class EditReturn {
     this.context = context;
     this.laptop = laptop;
     timer = new CoalescingTimer(context.clock(), this::advance);
+    forgetReceipts();
+  }
+
+  private void forgetReceipts() {
+    receipts.clear();
     check = new ReceiptCheck(story, replica.saved(), List.of(), context);
     proven = new ProvenSteps(replica.saved(), List.of(), context.identity().issuer());
+    comparison = new CopyComparison(replica.saved(), List.of(), context.checksum());
   }
 
   /// Receipts that come while a round is under way count from the next.
   public void onReceipts(Request.ShowReceipts shown) {
     if (laptop.tryKeep((long) RECEIPT_BYTES * shown.receipts().size())) {
       shown.receipts().forEach(it -> receipts.put(new Source(it.issuer(), it.author()), it));
+      areMoreReceiptsComing = shown.more();
       if (!shown.more() && phase == Phase.DONE) {
         beginRound();
       }
@@ -140,6 +154,15 @@ public final class EditReturn {
     isFetching = false;
     List<Edit> batch = Batch.decode(returned.batch(), Protocol.MAX_BATCH_WEIGHT);
     laptop.charge(EditLists.weight(batch));
+    if (phase == Phase.COMPARING) {
+      comparison.compare(batch);
+    } else {
+      onLacked(batch);
+    }
+    advance();
+  }
+
+  private void onLacked(List<Edit> batch) {
     List<Edit> edits = check.claimedOf(batch);
     long checksum = edits.stream().mapToLong(context.checksum()::of).sum();
     if (phase == Phase.CHECKING) {
@@ -149,7 +172,6 @@ public final class EditReturn {
     } else {
       pause();
     }
-    advance();
   }
 
   private void beginRound() {
@@ -172,8 +194,9 @@ public final class EditReturn {
     switch (phase) {
       case SUMMING -> sum();
       case CHECKING -> fetch();
-      case TAKING -> fetchOrEnd();
+      case TAKING -> fetchOrCompare();
       case SAVING -> awaitSave();
+      case COMPARING -> compareOrEnd();
       case WAITING -> beginRoundIf(proven.couldPickMore());
       case PAUSED -> beginRoundIf(context.clock().nowMillis() >= dueMillis);
       case DONE -> {}
@@ -222,17 +245,33 @@ public final class EditReturn {
     beginPass(Phase.TAKING);
   }
 
-  private void fetchOrEnd() {
+  private void fetchOrCompare() {
     if (batchChecksums.isEmpty() || proven.areAllSaved()) {
-      List<Id> firstUnsaved =
-          check.firstLacked().stream()
-              .map(it -> new Id(it.author(), replica.saved().count(it.author())))
-              .toList();
-      laptop.send(new Reply.Returned(laptop.subscriptionId(), firstUnsaved, check.differing()));
-      phase = proven.wereAnyLeftBehind() ? Phase.WAITING : Phase.DONE;
-      timer.runWithin(WAIT_MILLIS);
+      phase = Phase.COMPARING;
+      comparison = new CopyComparison(replica.saved(), check.falseReceipts(), context.checksum());
+      fetchFrom = comparison.firstSteps();
+      compareOrEnd();
     } else {
       fetch();
+    }
+  }
+
+  private void compareOrEnd() {
+    if (comparison.expectsMore()) {
+      fetch();
+      return;
+    }
+    List<Id> firstUnsaved =
+        check.firstLacked().stream()
+            .map(it -> new Id(it.author(), replica.saved().count(it.author())))
+            .toList();
+    laptop.send(new Reply.Returned(laptop.subscriptionId(), firstUnsaved, comparison.differing()));
+    phase = proven.wereAnyLeftBehind() ? Phase.WAITING : Phase.DONE;
+    if (phase == Phase.WAITING) {
+      timer.runWithin(WAIT_MILLIS);
+    } else if (!areMoreReceiptsComing) {
+      forgetReceipts();
+      laptop.release();
     }
   }
 
@@ -270,7 +309,7 @@ public final class EditReturn {
     unsaved.entrySet().removeIf(it -> savedAndSame(it.getKey()) >= it.getValue());
     if (unsaved.isEmpty()) {
       phase = Phase.TAKING;
-      fetchOrEnd();
+      fetchOrCompare();
       return;
     }
     if (unsaved.keySet().stream().anyMatch(it -> replica.count(it) > replica.saved().count(it))) {

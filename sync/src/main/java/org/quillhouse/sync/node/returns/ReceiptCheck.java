@@ -135,9 +135,9 @@ final class ReceiptCheck {
     return receiptsThat(this::isTrue);
   }
 
-  /// The authors with a receipt that does not fit their steps.
-  List<Author> differing() {
-    return receiptsThat(claim -> !isTrue(claim)).stream().map(Receipt::author).distinct().toList();
+  /// Those that no key of their issuer gives for these steps.
+  List<Receipt> falseReceipts() {
+    return receiptsThat(claim -> !isTrue(claim));
   }
 
   private List<Receipt> receiptsThat(Predicate<Claim> test) {

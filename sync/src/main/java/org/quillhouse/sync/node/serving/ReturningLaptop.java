@@ -40,8 +40,10 @@ final class ReturningLaptop implements EditReturn.Laptop {
     return edits;
   }
 
-  void release() {
+  @Override
+  public void release() {
     session.release(keptBytes);
+    keptBytes = 0;
   }
 
   @Override
