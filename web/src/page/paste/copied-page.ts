@@ -1,8 +1,25 @@
-/** Any other element is taken for a block, since a needless break is safer than joined figures. */
+import { CopiedStyles, pixels } from "./copied-styles";
+import { isFontOfSymbols, shownIn } from "./symbol-fonts";
+import { type Ink, inkOf, isMarginNote, isSeen, PLAIN_INK } from "./unseen-words";
+
+/** An element that is neither inline nor a block is on the line in running text, and else a block. */
 const INLINE =
-  "a, abbr, b, bdi, bdo, big, cite, code, data, del, dfn, em, font, i, img, ins, kbd, label, mark, nobr, q, s, samp, small, span, strike, strong, sub, sup, time, tt, u, var, wbr, math, math *";
+  "a, abbr, acronym, b, bdi, bdo, big, cite, code, data, del, dfn, em, font, i, img, ins, kbd, label, mark, nobr, output, q, s, samp, small, span, strike, strong, sub, sup, time, tt, u, var, wbr, math, math *";
+const BLOCKS =
+  "address, article, aside, blockquote, body, br, caption, center, dd, details, dialog, dir, div, dl, dt, fieldset, figcaption, figure, footer, form, h1, h2, h3, h4, h5, h6, header, hgroup, hr, legend, li, listing, main, menu, nav, ol, p, pre, search, section, summary, table, tbody, td, tfoot, th, thead, tr, ul, xmp, button, select, option, textarea";
+const RUNNING_TEXT = "p, h1, h2, h3, h4, h5, h6, li, td, th, ruby";
 const UNSHOWN =
-  "script, style, template, title, noscript, annotation, [hidden], .MsoCommentReference:has([href^='#_msocom'])";
+  "script, style, template, title, noscript, noembed, noframes, annotation, datalist, rp, iframe, video, audio, canvas, [hidden], dialog:not([open])";
+/** Word writes a list as paragraphs, each with its bullet or number in such an element. It may wrap the style. */
+export const WORD_LABEL = '[style*="mso-list" i][style*="Ignore" i]';
+const TABLE_TAGS: Record<string, string> = {
+  table: "table",
+  "table-row-group": "tbody",
+  "table-header-group": "thead",
+  "table-footer-group": "tfoot",
+  "table-row": "tr",
+  "table-cell": "td",
+};
 
 /** These stand for a line break and a tab while the spaces of a page's source are being collapsed. */
 const BREAK = "\u2029";
@@ -19,8 +36,18 @@ export interface Run {
   element: Element;
   text: string;
   letters: Letters;
-  /** What comes just before its first letter. */
-  follows: "letter" | "space" | "break";
+  /** What comes just before its first letter. Room is a margin, or something that cannot be seen. */
+  follows: "letter" | "room" | "space" | "break";
+  isStruck: boolean;
+}
+
+/** What an element passes on to those inside it. */
+interface Within {
+  readonly keepsSpaces: boolean;
+  readonly isRunningText: boolean;
+  readonly isStruck: boolean;
+  readonly font: string;
+  readonly ink: Ink;
 }
 
 /** The HTML on a clipboard: its text, and which letters of that each element holds. */
@@ -33,13 +60,18 @@ export class CopiedPage {
   hasPicture = false;
   /** The description of each picture that the plain text joins to the word after it, and that word. */
   readonly icons: [string, string][] = [];
+  /** Whether the plain text has words that nobody saw as a part of the text. */
+  readonly plainHasUnseenWords: boolean;
+  /** Whether the plain text has a font's symbols as letters, a formula in pieces, or rows in another order. */
+  isPlainMisleading = false;
   readonly #plain: string;
   /** The pictures' descriptions that the plain text has more often than the page's own words do. */
   readonly #described: Set<string>;
-  readonly #sheetStyles = new Map<Element, string>();
+  readonly #styles: CopiedStyles;
+  readonly #unseen = new Set<string>();
+  readonly #inSymbols = new Set<Element>();
   readonly #parts: string[] = [];
   readonly #blocks = new Set<Element>();
-  readonly #hasInlinedStyles: boolean;
   #letters = 0;
   #last: Run["follows"] = "break";
 
@@ -47,17 +79,24 @@ export class CopiedPage {
     this.#plain = plain;
     // A parsed document runs no script and loads nothing.
     const page = new DOMParser().parseFromString(html, "text/html");
-    for (const { textContent } of page.querySelectorAll("style"))
-      this.#readSheet(textContent, page);
-    // Blink and WebKit put every rule into the copy, even such defaults. Firefox leaves the sheets behind.
-    this.#hasInlinedStyles = !!page.querySelector("[style*='-webkit-text-stroke-width']");
+    this.#styles = new CopiedStyles(page);
+    for (const each of page.querySelectorAll("body :not(table, tbody, thead, tfoot, tr, td, th)")) {
+      const tag = TABLE_TAGS[this.style(each, "display")];
+      if (tag) this.#styles.retag(each, tag);
+    }
     const words = page.body.textContent;
     this.#described = new Set(
       [...new Set([...page.querySelectorAll("img")].map(({ alt }) => alt))].filter(
         (alt) => alt !== "" && plain.split(alt).length > words.split(alt).length,
       ),
     );
-    this.#read(page.body, false);
+    this.#read(page.body, {
+      keepsSpaces: false,
+      isRunningText: false,
+      isStruck: false,
+      font: "",
+      ink: PLAIN_INK,
+    });
     this.text = this.#parts
       .join("")
       .split(BREAK)
@@ -69,11 +108,14 @@ export class CopiedPage {
       )
       .filter(Boolean)
       .join("\n");
+    const given = lettersOf(plain);
+    this.plainHasUnseenWords =
+      given !== lettersOf(this.text) && [...this.#unseen].some((it) => it && given.includes(it));
   }
 
   /** Whether the copy says what the element's classes do. */
   hasStylesOf(element: Element): boolean {
-    return this.#hasInlinedStyles || this.#sheetStyles.has(element);
+    return this.#styles.knowsClassesOf(element);
   }
 
   /** Whether a sheet that was left behind may have drawn some of the words unlike the rest. */
@@ -91,26 +133,14 @@ export class CopiedPage {
     return this.#blocks.has(element);
   }
 
-  /** What the element itself declares. The content security policy leaves `element.style` empty. */
-  style(element: Element | null, property: string): string {
-    if (!element || !(element.hasAttribute("style") || this.#sheetStyles.has(element))) return "";
-    const all = `;${this.#sheetStyles.get(element) ?? ""};${element.getAttribute("style") ?? ""}`;
-    const declarations = all
-      .toLowerCase()
-      .matchAll(new RegExp(`;\\s*${property}\\s*:([^;]*)`, "g"));
-    return [...declarations].at(-1)?.[1]?.trim() ?? "";
+  /** Whether all its words are in a font of symbols. */
+  isInSymbols(element: Element): boolean {
+    return this.#inSymbols.has(element);
   }
 
-  /** Word and Excel format by class. */
-  #readSheet(css: string, page: Document): void {
-    const sheet = new CSSStyleSheet();
-    sheet.replaceSync(css);
-    for (const rule of sheet.cssRules) {
-      // A selector with a namespace means nothing outside its sheet.
-      if (!(rule instanceof CSSStyleRule) || rule.selectorText.includes("|")) continue;
-      for (const each of page.querySelectorAll(rule.selectorText))
-        this.#sheetStyles.set(each, (this.#sheetStyles.get(each) ?? "") + rule.style.cssText);
-    }
+  /** What the element itself declares. */
+  style(element: Element | null, property: string): string {
+    return this.#styles.get(element, property);
   }
 
   /** Such a description is left unread, so that its paste is still doubted. */
@@ -118,26 +148,45 @@ export class CopiedPage {
     return /\d$/.test(this.#parts.at(-1) ?? "") && /^\d/.test(alt);
   }
 
-  #readText(data: string, element: Element, keepsSpaces: boolean): void {
-    const text = data.replaceAll(TAB, " ");
-    this.#parts.push(keepsSpaces ? text.replaceAll("\n", BREAK).replaceAll("\t", TAB) : text);
+  #readText(data: string, element: Element, within: Within): void {
+    const { keepsSpaces, isStruck, font, ink } = within;
+    if (!isSeen(ink) && /\S/.test(data)) {
+      this.#unseen.add(lettersOf(data));
+      this.#passRoom();
+      if (/^\s|\s$/.test(data)) this.#readText(" ", element, within);
+      return;
+    }
+    // A list's bullet is taken out anyway.
+    const shown =
+      isFontOfSymbols(font) && !element.closest(WORD_LABEL) ? shownIn(font, data) : data;
+    this.isPlainMisleading ||= shown !== data && !this.#plain.includes(shown.trim());
+    const text = shown.replaceAll(TAB, " ");
     const letters = { from: this.#letters, to: this.#letters + lettersOf(text).length };
-    if (/^\s/.test(text) && this.#last === "letter") this.#last = "space";
+    const part = keepsSpaces ? text.replaceAll("\n", BREAK).replaceAll("\t", TAB) : text;
+    if (/^\s/.test(text) && this.#last !== "break") this.#last = "space";
+    this.#parts.push(part);
     if (letters.from === letters.to) return;
-    this.runs.push({ element, text, letters, follows: this.#last });
+    this.runs.push({ element, text, letters, follows: this.#last, isStruck });
     this.#letters = letters.to;
     this.#last = /\s$/.test(text) ? "space" : "letter";
   }
 
-  #readPicture(picture: HTMLImageElement): void {
+  #passRoom(): void {
+    if (this.#last === "letter") this.#last = "room";
+  }
+
+  #readPicture(picture: HTMLImageElement, within: Within): void {
     const { alt } = picture;
     const [word] = /^\S+/.exec(picture.nextSibling?.textContent ?? "") ?? [];
     if (alt !== "" && word && this.#plain.includes(alt + word)) {
       this.icons.push([alt, word]);
-      this.#readText(`${alt} `, picture, false);
+      this.#readText(`${alt} `, picture, within);
     } else if (this.#described.has(alt) && !this.#wouldJoinFigures(alt))
-      this.#readText(alt, picture, false);
-    else this.hasPicture = true;
+      this.#readText(alt, picture, within);
+    else {
+      this.hasPicture = true;
+      this.#passRoom();
+    }
     if (picture.closest("figure")) this.hasPicture = true;
   }
 
@@ -146,28 +195,84 @@ export class CopiedPage {
     this.#last = "break";
   }
 
-  #read(node: Element, keepsSpaces: boolean): void {
-    const display = this.style(node, "display");
+  #read(node: Element, outer: Within): void {
+    const style = (property: string) => this.style(node, property);
+    const display = style("display");
     if (node.matches(UNSHOWN) || display === "none") return;
-    if (node instanceof HTMLImageElement) this.#readPicture(node);
+    if (isMarginNote(node, this.#styles)) {
+      for (const each of [node, ...node.querySelectorAll("p")])
+        this.#unseen.add(lettersOf(each.textContent));
+      return;
+    }
+    const isInline = node.matches(INLINE);
     const isBlock =
-      !node.matches(INLINE) ||
-      /^(block|flex|grid|list-item|table)/.test(display) ||
-      /flex|grid/.test(this.style(node.parentElement, "display"));
-    const isPreformatted =
-      node.matches("pre") || /^(pre|break)/.test(this.style(node, "white-space(?:-collapse)?"));
+      node.matches("br") ||
+      /flex|grid/.test(this.style(node.parentElement, "display")) ||
+      (display
+        ? !/^(inline|contents|initial|ruby|math)/.test(display)
+        : !isInline && (!outer.isRunningText || node.matches(BLOCKS)));
+    const within = this.#within(node, outer, isBlock);
+    if (node instanceof HTMLImageElement) this.#readPicture(node, within);
+    const isApart =
+      !isInline ||
+      display.startsWith("inline-") ||
+      ["margin-left", "margin-right", "padding-left", "padding-right"].some(
+        (side) => Math.abs(pixels(style(side))) > 1,
+      );
+    const passEdge = () => (isBlock ? this.#breakLine() : isApart && this.#passRoom());
     const letters = { from: this.#letters, to: this.#letters };
     this.elements.set(node, letters);
-    if (isBlock) {
-      this.#blocks.add(node);
-      this.#breakLine();
+    if (isBlock) this.#blocks.add(node);
+    if (isFontOfSymbols(within.font)) this.#inSymbols.add(node);
+    passEdge();
+    for (const child of this.#childrenOf(node)) {
+      if (child instanceof Text) this.#readText(child.data, node, within);
+      else if (child instanceof Element) this.#read(child, within);
     }
-    for (const child of node.childNodes) {
-      if (child instanceof Text) this.#readText(child.data, node, keepsSpaces || isPreformatted);
-      else if (child instanceof Element) this.#read(child, keepsSpaces || isPreformatted);
-    }
-    if (isBlock) this.#breakLine();
+    passEdge();
     letters.to = this.#letters;
+    // Chromium's plain text has each part of a formula on a line of its own.
+    this.isPlainMisleading ||= node.localName === "math" && letters.from < letters.to;
+  }
+
+  #within(node: Element, outer: Within, isBlock: boolean): Within {
+    const style = (property: string) => this.style(node, property).replace(/^(inherit|unset)$/, "");
+    const family = style("font-family") || (node.getAttribute("face")?.toLowerCase() ?? "");
+    const spaces = style("white-space");
+    const hasSize = isBlock
+      ? !node.matches("table, tbody, thead, tfoot, tr, td, th")
+      : style("display").startsWith("inline-");
+    return {
+      keepsSpaces: spaces ? /^(pre|break)/.test(spaces) : outer.keepsSpaces || node.matches("pre"),
+      isRunningText:
+        !isBlock ||
+        node.matches(RUNNING_TEXT) ||
+        [...node.childNodes].some((it) => it instanceof Text && /\S/.test(it.data)),
+      isStruck:
+        outer.isStruck ||
+        node.matches("s, strike, del") ||
+        style("text-decoration-line").includes("line-through"),
+      font: family ? family.replace(/,.*|["']/g, "").trim() : outer.font,
+      ink: inkOf(node, outer.ink, hasSize, this.#styles),
+    };
+  }
+
+  /** Those that are drawn, in the order in which they are. */
+  #childrenOf(node: Element): Node[] {
+    const children: Node[] = [...node.childNodes];
+    if (node.matches("details:not([open])"))
+      return children.filter((it) => it === node.querySelector(":scope > summary"));
+    if (!(node instanceof HTMLTableElement)) return children;
+    const rankOf = (part: Node) => {
+      if (part instanceof HTMLTableCaptionElement)
+        return /bottom/.test(this.style(part, "caption-side")) ? 2 : -2;
+      return part === node.tHead ? -1 : part === node.tFoot ? 1 : 0;
+    };
+    const written = children.filter((it) => /\S/.test(it.textContent ?? ""));
+    this.isPlainMisleading ||= written.some(
+      (it, at) => at > 0 && rankOf(it) < rankOf(written[at - 1] as Node),
+    );
+    return children.sort((a, b) => rankOf(a) - rankOf(b));
   }
 }
 

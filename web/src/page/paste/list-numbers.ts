@@ -18,20 +18,21 @@ export function listNumbers(page: CopiedPage): Map<Element, string | undefined> 
   const numbers = new Map<Element, string | undefined>();
   const end = lettersOf(page.text).length;
   const styleOf = (element: Element) =>
-    page.style(element, "list-style(?:-type)?") ||
-    STYLE_OF_TYPE[element.getAttribute("type") ?? ""];
+    page.style(element, "list-style-type") || STYLE_OF_TYPE[element.getAttribute("type") ?? ""];
   for (const [list, { from, to }] of page.elements) {
-    if (!(list instanceof HTMLOListElement)) continue;
+    if (!list.matches("ol, ul")) continue;
+    const isOrdered = list instanceof HTMLOListElement;
+    const { reversed, start } = isOrdered ? list : { reversed: false, start: 1 };
     const items = [...list.children].filter((it) => it.matches("li") && page.elements.has(it));
-    const isCountedFromEnd = list.reversed && !list.hasAttribute("start");
-    let number = isCountedFromEnd ? items.length : list.start;
+    const isCountedFromEnd = reversed && !list.hasAttribute("start");
+    let number = isCountedFromEnd ? items.length : start;
     let isProved = isCountedFromEnd ? to < end : from > 0;
     for (const item of items) {
       if (item.hasAttribute("value")) [number, isProved] = [(item as HTMLLIElement).value, true];
-      const style = styleOf(item) || styleOf(list) || "decimal";
+      const style = styleOf(item) || styleOf(list) || (isOrdered ? "decimal" : "disc");
       const isUnnumbered = /none|disc|circle|square/.test(style) && !/decimal|er-/.test(style);
       if (!isUnnumbered) numbers.set(item, isProved ? spelled(number, style) : undefined);
-      number += list.reversed ? -1 : 1;
+      number += reversed ? -1 : 1;
     }
   }
   return numbers;

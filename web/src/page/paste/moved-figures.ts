@@ -3,9 +3,11 @@
  *
  * Digits on the two sides of an element's edge are one number only if the page is known to have
  * drawn them alike. If one side was clearly raised or lowered, it is spelled so. In every other case
- * the two are kept apart for the user to decide, since a clipboard has no layout.
+ * the two are kept apart for the user to decide, since a clipboard has no layout. The node's `MovedFigures`
+ * and `Position` have the same rules for an import.
  */
 import type { CopiedPage, Letters, Run } from "./copied-page";
+import { pixels } from "./copied-styles";
 
 const FIGURE = /^[-−–+]?\d+$/;
 const KEYWORD_PIXELS: Record<string, number> = {
@@ -55,16 +57,16 @@ export function movedFigures(
     const look = looks.get(run.element);
     if (run.follows === "break") level = undefined;
     let shift: Shift | undefined;
-    if (look && FIGURE.test(run.text.trim())) {
-      const next = after?.follows === "letter" ? looks.get(after.element) : undefined;
-      if (level && (run.follows === "letter" || look.size < level.size))
-        shift = shiftFrom(level, look);
-      else if (next) shift = shiftFrom(next, look);
+    if (look && (FIGURE.test(run.text.trim()) || (touches(run) && /^\S+\s*$/.test(run.text)))) {
+      const next = after && touches(after) ? looks.get(after.element) : undefined;
+      if (level) shift = shiftFrom(level, look);
+      if (next && !(level && touches(run))) shift ??= shiftFrom(next, look);
     }
     if (shift) found.shifted.push({ letters: run.letters, shift });
-    else if (!lastShift && before && digitsTouch(before, run)) {
+    else if (!lastShift && before && digitsTouch(page.runs, index)) {
       const other = looks.get(before.element);
-      if (look && other && !areAlike(look, other)) found.doubtful.push(run.letters);
+      if (look && other && (run.follows === "room" || !areAlike(look, other)))
+        found.doubtful.push(run.letters);
     }
     if (look && !shift) level = look;
     lastShift = shift;
@@ -74,10 +76,16 @@ export function movedFigures(
 
 const PLAIN: Look = { size: 16, height: 0, isAtTop: false, unknown: "" };
 
-function digitsTouch(left: Run, right: Run): boolean {
-  return (
-    right.follows === "letter" && /\p{Nd}$/u.test(left.text) && /^[-−–+]?\p{Nd}/u.test(right.text)
-  );
+function touches({ follows }: Run): boolean {
+  return follows === "letter" || follows === "room";
+}
+
+/** Whether that run would go on with a figure. A point or a comma does not end one. */
+function digitsTouch(runs: readonly Run[], index: number): boolean {
+  const [earlier, left, right] = [runs[index - 2], runs[index - 1], runs[index]];
+  if (!left || !right || !touches(right) || left.isStruck !== right.isStruck) return false;
+  const before = (earlier && touches(left) ? earlier.text.slice(-2) : "") + left.text.slice(-8);
+  return /\p{Nd}[.,]?\p{Cf}*$/u.test(before) && /^\p{Cf}*[-−–+]?\p{Nd}/u.test(right.text);
 }
 
 function areAlike(one: Look, other: Look): boolean {
@@ -104,9 +112,7 @@ function lookOf(element: Element, outer: Look, page: CopiedPage): Look {
   const style = (property: string) => page.style(element, property);
   const unknown: string[] = [];
   const length = (value: string, em: number, otherwise: number) => {
-    const [, figure, unit = ""] = /^(-?[\d.]+)(.*)$/.exec(value) ?? [];
-    const perUnit = { "": 1, px: 1, pt: 4 / 3, rem: 16, em, "%": em / 100 }[unit];
-    if (figure && perUnit) return Number(figure) * perUnit;
+    if (!Number.isNaN(pixels(value, em))) return pixels(value, em);
     if (!/^(|auto|baseline|inherit|initial|unset|(text-)?top)$/.test(value)) unknown.push(value);
     return otherwise;
   };

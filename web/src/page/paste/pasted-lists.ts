@@ -1,9 +1,7 @@
 import { ON, type Span } from "../../laptop";
 import type { AlignedText } from "./aligned-text";
-import type { CopiedPage, Letters } from "./copied-page";
+import { type CopiedPage, type Letters, WORD_LABEL } from "./copied-page";
 
-/** Word writes a list as paragraphs, each with its bullet or number in such an element. It may wrap the style. */
-const WORD_LABEL = '[style*="mso-list" i][style*="Ignore" i]';
 /** Word's second level has the letter "o". */
 const BULLET = /^([^\p{L}\p{N}]|o)?$/u;
 
@@ -39,7 +37,9 @@ export function styleLists(
     const label = words && text.labelBefore(words, from - letters.from);
     if (!words || !label) continue;
     const shown = text.read(label);
-    const number = BULLET.test(shown) ? numbers.get(element) : shown.replace(/[.)]$/, "");
+    const isBullet =
+      BULLET.test(shown) || (shown.length === 1 && !!wordLabel && page.isInSymbols(wordLabel));
+    const number = isBullet ? numbers.get(element) : shown.replace(/[.)]$/, "");
     const last = lists.at(-1)?.at(-1);
     if (last?.letters.to !== letters.from || !last.number !== !number) lists.push([]);
     lists.at(-1)?.push({ element, letters, words, label, number });

@@ -1,6 +1,6 @@
 /**
  * A paste has the words of the clipboard's plain text, since only the program that was copied from
- * knows what it showed. What its HTML says by formatting alone is then spelled out in those words, so that
+ * knows what it showed, unless its HTML proves that text false. What its HTML says by formatting alone is then spelled out in those words, so that
  * they are true as plain text too. In the body, the rest of its formatting becomes styles.
  */
 import { type FormattedText, ON, type Span } from "../../laptop";
@@ -16,7 +16,7 @@ const ON_THE_LINE = "0123456789+-−–=()";
 const RAISED = { forms: "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁻⁼⁽⁾", sign: "^" };
 const LOWERED = { forms: "₀₁₂₃₄₅₆₇₈₉₊₋₋₋₌₍₎", sign: "_" };
 /** These read the same on the line: signs, a note in brackets, and the endings of ordinals. */
-const NEEDS_NO_RAISING = /^([^\p{L}\p{Nd}]+|\[.*\]|st|nd|rd|th|er?|re|ère|ème|[oºª])$/iu;
+const NEEDS_NO_RAISING = /^([^\p{L}\p{Nd}¼-¾⅐-⅞]+|\[[^\]]*\]|st|nd|rd|th|er?|re|ère|ème|[oºª])$/iu;
 
 const NOT_FOUND =
   "A link, a table, a list or some raised or struck-out words could not be carried over.";
@@ -31,6 +31,9 @@ const KEPT_APART = `Two figures touch in what you copied, but may not be one num
 const NO_PICTURE = "A picture was left out, since a story cannot hold one.";
 const NO_STYLE_SHEET =
   "The page’s style sheet was not copied, so words that it struck out are plain now. Take out any such words.";
+const UNSEEN = "Words that the page hid, or its reviewers’ comments, were left out.";
+const BACKWARDS =
+  "The page drew some figures or words backwards. They are pasted as they were written.";
 const QUOTATION_MARK = /\p{Quotation_Mark}/u;
 
 type Spelling = (text: AlignedText, letters: Letters) => void;
@@ -50,7 +53,8 @@ export interface SpelledOut extends FormattedText {
 export function spellOut(plain: string, html: string, into: Destination): SpelledOut {
   if (html === "") return { text: plain, spans: [], doubt: undefined };
   const page = new CopiedPage(html, plain);
-  const text = new AlignedText(apartFromIcons(unquoted(plain, page), page) || page.text, page.text);
+  const given = page.plainHasUnseenWords || page.isPlainMisleading ? "" : plain;
+  const text = new AlignedText(apartFromIcons(unquoted(given, page), page) || page.text, page.text);
   const hasStyles = into === "body" || into === "cells";
   const [numbers, cells] = [listNumbers(page), cellStarts(page, into === "cells" ? 1 : 2)];
   const starts = [...page.elements].filter(([, { from }]) => from === 0).map(([it]) => it);
@@ -75,30 +79,36 @@ export function spellOut(plain: string, html: string, into: Destination): Spelle
     else doubt = NOT_FOUND;
   };
   const shifts = { super: offTheLine(RAISED, styled("superscript")), sub: offTheLine(LOWERED) };
-  const moved = movedFigures(
-    page,
-    (it) => it.matches("math") || !!markedShiftOf(it, page) || beginsStrike(it, page),
-  );
+  const moved = movedFigures(page, (it) => it.matches("math, rt, q") || !!markedShiftOf(it, page));
   for (const { letters, shift } of moved.shifted) spellAt(letters, shifts[shift]);
   // Inner elements first, so that an outer one's brackets go around theirs.
-  for (const [element, letters] of [...page.elements].reverse()) {
-    if (letters.from === letters.to) continue;
-    const spell = (spelling: Spelling, to = letters.to) =>
-      spellAt({ from: letters.from, to }, spelling);
-    const [address, number, cell] = [addressOf(element), numbers.get(element), cells.get(element)];
+  const elements = [...page.elements].filter(([, { from, to }]) => from < to).reverse();
+  const shifted = new Set<string>();
+  for (const [element, letters] of elements) {
+    const spell = (spelling: Spelling) => spellAt(letters, spelling);
     const shift = markedShiftOf(element, page);
-    if (shift) spell(shifts[shift]);
+    // Word processors nest two elements that say the same.
+    const key = `${shift} ${letters.from} ${letters.to}`;
+    if (shift && !shifted.has(key)) spell(shifts[shift]);
+    shifted.add(key);
+    if (element.matches("rt")) spell(between("(", ")"));
     if (element.matches("mfrac > *")) spell(inFraction(element));
     // Firefox puts the marks into the plain text itself.
     if (element.matches("q") && !plain.includes(`"${element.textContent}"`)) spell(quoted(element));
+    if (isDrawnBackwards(element, page)) doubt = BACKWARDS;
+  }
+  for (const letters of struckIn(page)) spellAt(letters, between("[struck out: ", "]"));
+  for (const [element, letters] of elements) {
+    const spell = (spelling: Spelling, to = letters.to) =>
+      spellAt({ from: letters.from, to }, spelling);
+    const [address, number, cell] = [addressOf(element), numbers.get(element), cells.get(element)];
     if (element.matches("figure:has(img, picture, video) > figcaption"))
       spell(between("[Picture caption: ", "]"));
     if (address && (hasStyles ? !linkOf(element) : into === "lines"))
       spell(between("", ` (${address})`));
-    if (beginsStrike(element, page)) spell(between("[struck out: ", "]"));
     if (number && !items.has(element)) spell(numbered(number), letters.from + 1);
     if (cell) spell(inColumn(cell));
-    if (cell) spell(styled("row"));
+    if (cell && !cell.isNested) spell(styled("row"));
   }
   for (const { from } of moved.doubtful)
     spellAt({ from, to: from + 1 }, (_, first) =>
@@ -107,6 +117,7 @@ export function spellOut(plain: string, html: string, into: Destination): Spelle
         return gap || APART;
       }),
     );
+  if (page.plainHasUnseenWords) doubt ??= UNSEEN;
   if (page.hasPicture) doubt ??= NO_PICTURE;
   if (page.lacksStyles) doubt = doubt ? `${doubt} ${NO_STYLE_SHEET}` : NO_STYLE_SHEET;
   const locate = text.locator();
@@ -139,7 +150,8 @@ function spansOfEmptyRows({ emptyRows, tabs }: CellStart, at: number): Span[] {
 function markedShiftOf(element: Element, page: CopiedPage): Shift | undefined {
   const is = (shift: Shift, selector: string) =>
     element.matches(selector) ||
-    page.style(element, "vertical-align") === shift ||
+    (page.style(element, "vertical-align") === shift && !page.isBlock(element)) ||
+    page.style(element, "font-feature-settings").includes(shift === "super" ? "sups" : "subs") ||
     page.style(element, "font-variant-position") === shift;
   if (is("super", "sup, msup > :nth-child(2)")) return "super";
   return is("sub", "sub, msub > :nth-child(2)") ? "sub" : undefined;
@@ -185,8 +197,7 @@ function offTheLine({ forms, sign }: typeof RAISED, ifTrueOnTheLine?: Spelling):
     if ([...words].every((letter) => ON_THE_LINE.includes(letter)))
       text.changeLetters(letters, (letter) => forms.charAt(ON_THE_LINE.indexOf(letter)));
     else if (NEEDS_NO_RAISING.test(words)) ifTrueOnTheLine?.(text, letters);
-    // Word processors nest two elements that say the same.
-    else if (!words.startsWith(sign)) text.wrap(letters, `${sign}(`, ")");
+    else text.wrap(letters, `${sign}(`, ")");
   };
 }
 
@@ -198,12 +209,12 @@ function numbered(number: string): Spelling {
 }
 
 /** A row is one line, so a slash stands for each line break within a cell. An empty line would end the table. */
-function inColumn({ isFirst, isInFirstRow, emptyRows, tabs }: CellStart): Spelling {
+function inColumn({ isFirst, isInFirstRow, emptyRows, tabs, isNested }: CellStart): Spelling {
   return (text, { from, to }) => {
     const lineBreaks = (gap: string) => gap.replace(/[^\r\n]/g, "") || (from > 0 ? "\n" : "");
     const start = (gap: string) =>
       (!isFirst ? "" : isInFirstRow ? lineBreaks(gap) : ["", ...emptyRows, ""].join("\n")) +
-      "\t".repeat(tabs);
+      (isNested && tabs > 0 ? `${" |".repeat(tabs)} ` : "\t".repeat(tabs));
     text.changeGaps({ from, to: from + 1 }, start);
     text.changeGaps({ from: from + 1, to }, (gap) =>
       /[\r\n]/.test(gap) ? " / " : gap.replaceAll("\t", " "),
@@ -211,13 +222,23 @@ function inColumn({ isFirst, isInFirstRow, emptyRows, tabs }: CellStart): Spelli
   };
 }
 
-function beginsStrike(element: Element, page: CopiedPage): boolean {
-  const strikes = (it: Element) =>
-    it.matches("s, strike, del") ||
-    page.style(it, "text-decoration(?:-line)?").includes("line-through");
-  const isStruck = (it: Element | null): boolean =>
-    it !== null && (strikes(it) || isStruck(it.parentElement));
-  return strikes(element) && !isStruck(element.parentElement);
+/** The mark ends with each line and each cell, so that no part of a story lacks it. */
+function struckIn({ runs }: CopiedPage): Letters[] {
+  const stretches: Letters[] = [];
+  for (const { letters, follows } of runs.filter(({ isStruck }) => isStruck)) {
+    const last = stretches.at(-1);
+    if (last?.to === letters.from && follows !== "break") last.to = letters.to;
+    else stretches.push({ ...letters });
+  }
+  return stretches;
+}
+
+function isDrawnBackwards(element: Element, page: CopiedPage): boolean {
+  return (
+    (element.matches("bdo") || page.style(element, "unicode-bidi").includes("override")) &&
+    (page.style(element, "direction") === "rtl" || element.matches("[dir=rtl i]")) &&
+    /[\p{Nd}\p{Script=Latin}]{2}/u.test(element.textContent)
+  );
 }
 
 /** A link's address, unless its words are that already. A relative one would point at this site. */

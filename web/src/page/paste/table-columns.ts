@@ -21,19 +21,40 @@ export interface CellStart {
   /** The line of each empty row between its row and the last that has words. */
   emptyRows: string[];
   tabs: number;
+  /** Whether its table is inside another's cell, where a bar stands for each tab. */
+  isNested: boolean;
 }
 
-/** A table that only lays a page out is skipped: it says so, holds another, or has too few columns. */
+/** A table that only lays a page out is skipped, and so is one with too few columns. */
 export function dataTables(page: CopiedPage, leastColumns: number): HTMLTableElement[] {
   return [...page.elements.keys()]
     .filter((element) => element instanceof HTMLTableElement)
-    .filter((table) => !table.matches("[role=presentation], :has(table)"))
+    .filter((table) => !isLayout(table, page))
     .filter(({ rows }) => [...rows].some(({ cells }) => cells.length >= leastColumns));
 }
 
 /** The tabs and line breaks that keep each cell of the page's tables in its place, past empty and merged cells. */
 export function cellStarts(page: CopiedPage, leastColumns: number): Map<Element, CellStart> {
-  return new Map(dataTables(page, leastColumns).flatMap((table) => [...startsIn(table, page)]));
+  const tables = dataTables(page, leastColumns);
+  const outer = new Set<Element | null>(tables);
+  const isNested = (part: Element | null): boolean =>
+    !!part && (outer.has(part.parentElement) || isNested(part.parentElement));
+  return new Map(tables.flatMap((table) => [...startsIn(table, page, isNested(table))]));
+}
+
+/** It holds another table, and says that it is none, or has its words in one row or one to a row. */
+function isLayout(table: HTMLTableElement, page: CopiedPage): boolean {
+  if (!table.querySelector("table")) return false;
+  const hasWords = (cell: Element) => {
+    const letters = page.elements.get(cell);
+    return !!letters && letters.from < letters.to;
+  };
+  const filled = [...table.rows].map(({ cells }) => [...cells].filter(hasWords).length);
+  return (
+    table.matches("[role=presentation]") ||
+    filled.every((count) => count <= 1) ||
+    filled.filter((count) => count > 0).length === 1
+  );
 }
 
 /** Whether this is a table whose first row has fewer columns than its second. */
@@ -50,7 +71,7 @@ export function gridOf(table: HTMLTableElement, page: CopiedPage): (Element | un
   /** For each column, the first row that no cell from above reaches into. */
   let freeFrom: number[] = [];
   let [width, group]: [number, Element | null] = [0, null];
-  const grid = [...table.rows].filter(isShown).map(({ cells, parentElement }, row) => {
+  const grid = rowsOf(table, page).map(({ cells, parentElement }, row) => {
     // No cell reaches beyond its own head, body or foot.
     if (parentElement !== group) [freeFrom, group] = [[], parentElement];
     const placed: Element[] = [];
@@ -66,7 +87,20 @@ export function gridOf(table: HTMLTableElement, page: CopiedPage): (Element | un
   return grid.map((row) => Array.from({ length: width }, (_, column) => row[column]));
 }
 
-function* startsIn(table: HTMLTableElement, page: CopiedPage): Generator<[Element, CellStart]> {
+/** As they are drawn. `table.rows` has every head first and every foot last, and not only the first of each. */
+function rowsOf(table: HTMLTableElement, page: CopiedPage): HTMLTableRowElement[] {
+  const groups = [...table.children].filter((it) => it !== table.tHead && it !== table.tFoot);
+  return [table.tHead, ...groups, table.tFoot]
+    .flatMap((group) => (group?.matches("tr") ? [group] : [...(group?.children ?? [])]))
+    .filter((row) => row instanceof HTMLTableRowElement)
+    .filter((row) => page.elements.has(row));
+}
+
+function* startsIn(
+  table: HTMLTableElement,
+  page: CopiedPage,
+  isNested: boolean,
+): Generator<[Element, CellStart]> {
   let lastRow: number | undefined;
   for (const [row, cells] of gridOf(table, page).entries()) {
     const [isInFirstRow, between] = [lastRow === undefined, row - 1 - (lastRow ?? row - 1)];
@@ -75,8 +109,13 @@ function* startsIn(table: HTMLTableElement, page: CopiedPage): Generator<[Elemen
       const letters = cell && page.elements.get(cell);
       if (!letters || letters.from === letters.to) continue;
       const isFirst = lastFilled === undefined;
-      const emptyRows = Array(isFirst ? between : 0).fill("\t".repeat(cells.length - 1));
-      yield [cell, { isFirst, isInFirstRow, emptyRows, tabs: column - (lastFilled ?? 0) }];
+      const emptyRows = Array(isFirst && !isNested ? between : 0).fill(
+        "\t".repeat(cells.length - 1),
+      );
+      yield [
+        cell,
+        { isFirst, isInFirstRow, emptyRows, tabs: column - (lastFilled ?? 0), isNested },
+      ];
       [lastRow, lastFilled] = [row, column];
     }
   }

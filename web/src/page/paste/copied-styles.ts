@@ -1,0 +1,146 @@
+const OTHER_NAMES: Record<string, string> = {
+  "text-decoration": "text-decoration-line",
+  "white-space-collapse": "white-space",
+  "font-variant": "font-variant-position",
+  "list-style": "list-style-type",
+  "overflow-x": "overflow",
+  "overflow-y": "overflow",
+};
+/** A name, and a value that may have semicolons in its strings and brackets. */
+const DECLARATION = /([\w-]+)\s*:((?:"[^"]*"|'[^']*'|\([^()]*\)|[^;])*)/g;
+const FONT =
+  /(?<![\w.-])([\d.]+(?:[a-z]+|%)|0|[a-z-]*(?:small|large)[a-z]*|medium)(?:\s*\/\s*\S+)?\s+(.+)/;
+const PIXELS: Record<string, number> = {
+  "": 1,
+  px: 1,
+  pt: 4 / 3,
+  pc: 16,
+  in: 96,
+  cm: 37.8,
+  mm: 3.78,
+  rem: 16,
+};
+const EMS: Record<string, number> = { em: 1, "%": 0.01, ex: 0.5, ch: 0.5 };
+
+/**
+ * What a copy's own style sheets and attributes declare of each element, in lower case. The content security
+ * policy leaves `element.style` empty, and a page that is only parsed has no computed styles.
+ */
+export class CopiedStyles {
+  readonly #rules = new Map<Element, { specificity: number; css: string }[]>();
+  readonly #values = new Map<Element, Map<string, string>>();
+  /** Blink and WebKit put every rule into the copy, even such defaults. Firefox leaves the sheets behind. */
+  readonly #areInlined: boolean;
+
+  constructor(page: Document) {
+    // Word and Excel format by class.
+    for (const { textContent, media } of page.querySelectorAll("style")) {
+      const sheet = new CSSStyleSheet();
+      sheet.replaceSync(textContent);
+      if (matchMedia(media || "all").matches) this.#addRules(sheet.cssRules, page, undefined);
+    }
+    this.#areInlined = !!page.querySelector("[style*='-webkit-text-stroke-width']");
+  }
+
+  /** Whether the copy says what the element's classes do. */
+  knowsClassesOf(element: Element): boolean {
+    return this.#areInlined || this.#rules.has(element);
+  }
+
+  /** Whether anything is declared of it. */
+  has(element: Element): boolean {
+    return element.hasAttribute("style") || this.#rules.has(element);
+  }
+
+  get(element: Element | null, property: string): string {
+    const value = element && this.has(element) ? (this.#valuesOf(element).get(property) ?? "") : "";
+    const [, variable, otherwise = ""] = /^var\(\s*([\w-]+)\s*(?:,\s*(.*))?\)$/.exec(value) ?? [];
+    for (let at = element; variable && at; at = at.parentElement) {
+      const set = this.#valuesOf(at).get(variable);
+      if (set) return set;
+    }
+    return variable ? otherwise : value;
+  }
+
+  /** Puts an element with another tag in its place, which keeps its styles. */
+  retag(element: Element, tag: string): void {
+    const other = element.ownerDocument.createElement(tag);
+    this.#values.set(other, this.#valuesOf(element));
+    this.#rules.set(other, []);
+    other.append(...element.childNodes);
+    element.replaceWith(other);
+  }
+
+  #addRules(rules: CSSRuleList, page: Document, outer: string | undefined): void {
+    for (const rule of rules) {
+      if (rule instanceof CSSMediaRule && matchMedia(rule.conditionText).matches)
+        this.#addRules(rule.cssRules, page, outer);
+      // A selector with a namespace means nothing outside its sheet.
+      if (!(rule instanceof CSSStyleRule) || rule.selectorText.includes("|")) continue;
+      const selectors = rule.selectorText.replaceAll("&", () => `:is(${outer ?? ":root"})`);
+      const alternatives = /[(["]/.test(selectors) ? [selectors] : selectors.split(/(?<!\\),/);
+      for (const selector of alternatives) {
+        const matched = { specificity: specificityOf(selector), css: rule.style.cssText };
+        for (const each of page.querySelectorAll(selector))
+          this.#rules.set(each, [...(this.#rules.get(each) ?? []), matched]);
+      }
+      if (rule.cssRules) this.#addRules(rule.cssRules, page, selectors);
+    }
+  }
+
+  #valuesOf(element: Element): Map<string, string> {
+    const known = this.#values.get(element);
+    if (known) return known;
+    const rules = (this.#rules.get(element) ?? []).sort((a, b) => a.specificity - b.specificity);
+    const css = [...rules.map(({ css }) => css), element.getAttribute("style") ?? ""].join(";");
+    const [values, important] = [new Map<string, string>(), new Map<string, string>()];
+    const plain = css
+      .replace(/\/\*.*?\*\//gs, " ")
+      .replace(/\s+/g, " ")
+      .toLowerCase();
+    for (const [, name = "", written = ""] of plain.matchAll(DECLARATION)) {
+      const value = written.replace(/! ?important ?$/, "");
+      for (const [part, its] of partsOf(OTHER_NAMES[name] ?? name, value.trim()))
+        (value === written ? values : important).set(part, its);
+    }
+    for (const [name, value] of important) values.set(name, value);
+    this.#values.set(element, values);
+    return values;
+  }
+}
+
+/** NaN if it is no plain length. */
+export function pixels(value: string, em = 16): number {
+  const [, figure, unit = ""] = /^([-+]?[\d.]+)([a-z%]*)$/.exec(value) ?? [];
+  return Number(figure) * (PIXELS[unit] ?? em * (EMS[unit] ?? Number.NaN));
+}
+
+function specificityOf(selector: string): number {
+  const count = (pattern: RegExp) => selector.match(pattern)?.length ?? 0;
+  return 1e6 * count(/#/g) + 1e3 * count(/[.[:]/g) + count(/(^|[\s>+~])[a-z]/gi);
+}
+
+/** Takes a shorthand apart. */
+function partsOf(name: string, value: string): [string, string][] {
+  const words = value.match(/(?:\([^()]*\)|\S)+/g) ?? [];
+  if (name === "margin" || name === "padding") {
+    const [all = "", right = all, , left = right] = words;
+    return Object.entries({ [`${name}-left`]: left, [`${name}-right`]: right });
+  }
+  if (name === "background") {
+    const isOneColour = words.length === 1 && !/^(url|.*gradient)\(/.test(value);
+    return Object.entries({
+      "background-color": isOneColour ? value : "transparent",
+      "background-image": isOneColour ? "none" : value,
+    });
+  }
+  const font = name === "font" && FONT.exec(value);
+  if (!font) return value === "" ? [] : [[name, value]];
+  const [before, [, size = "", family = ""]] = [value.slice(0, font.index), font];
+  return Object.entries({
+    "font-size": size,
+    "font-family": family,
+    "font-weight": /bold|[6-9]00/.test(before) ? "bold" : "normal",
+    "font-style": /italic|oblique/.test(before) ? "italic" : "normal",
+  });
+}

@@ -1,0 +1,103 @@
+/**
+ * Finds the words of a copy that its reader never saw as a part of the text, though a browser copies many of
+ * them. The node's `ElementStyle`, `Look` and `MarginNotes` have the same rules for an import.
+ */
+import { type CopiedStyles, pixels } from "./copied-styles";
+
+/** The comments of Word, Excel and Google Docs, and their marks. They may name a source. */
+const MARGIN_NOTE =
+  "a[href*='#_msocom_'], a[href*='#cmnt'], .msocomtxt, .MsoCommentText, div:has(> p:first-child > a[href*='#cmnt_ref']:first-child)";
+const CLIPS_ALL = /^(rect\(([01](px)?[, ]*){4}\)|inset\((50|100)%\)|circle\(0(px)?\))$/;
+const OFF_THE_SCREEN_PIXELS = -999;
+const NAMED: Record<string, string> = {
+  white: "#ffffff",
+  window: "#ffffff",
+  black: "#000000",
+  windowtext: "#000000",
+};
+
+/** What an element passes on about whether its words can be seen. A colour is empty if it is unknown. */
+export interface Ink {
+  readonly isConcealed: boolean;
+  readonly isVisible: boolean;
+  readonly isTiny: boolean;
+  readonly colour: string;
+  readonly background: string;
+}
+
+export const PLAIN_INK: Ink = {
+  isConcealed: false,
+  isVisible: true,
+  isTiny: false,
+  colour: "",
+  background: "",
+};
+
+export function isMarginNote(element: Element, styles: CopiedStyles): boolean {
+  return element.matches(MARGIN_NOTE) || styles.get(element, "mso-element").startsWith("comment");
+}
+
+export function isSeen({ isConcealed, isVisible, isTiny, colour, background }: Ink): boolean {
+  const blendsIn = colour !== "" && colour === background;
+  return !isConcealed && isVisible && !isTiny && !blendsIn && colour !== "transparent";
+}
+
+/** @param hasSize whether a width and a height apply to it, as they do not to a `span` */
+export function inkOf(element: Element, outer: Ink, hasSize: boolean, styles: CopiedStyles): Ink {
+  if (element.attributes.length === 0 && !styles.has(element)) return outer;
+  const style = (property: string) =>
+    styles.get(element, property).replace(/^(inherit|unset)$/, "");
+  const attribute = (name: string) => element.getAttribute(name)?.trim().toLowerCase() ?? "";
+  const [visibility, size] = [
+    style("visibility"),
+    style("font-size") || (element.matches("font[size]") ? "medium" : ""),
+  ];
+  const own = colourOf(style("color") || attribute("color") || (attribute("href") && "linktext"));
+  const behind = colourOf(style("background-color") || attribute("bgcolor"));
+  const hasPicture =
+    element.hasAttribute("background") || !/^(none|initial|)$/.test(style("background-image"));
+  const colour = own === "currentcolor" ? outer.colour : own || outer.colour;
+  return {
+    isConcealed: outer.isConcealed || conceals(style, hasSize),
+    isVisible: visibility ? !/hidden|collapse/.test(visibility) : outer.isVisible,
+    isTiny: size ? pixels(size, outer.isTiny ? 0 : 16) <= 1 : outer.isTiny,
+    // Such words are drawn with that picture.
+    colour: hasPicture && colour === "transparent" ? "" : colour,
+    background: hasPicture
+      ? ""
+      : /^(transparent|initial|)$/.test(behind)
+        ? outer.background
+        : behind,
+  };
+}
+
+function conceals(style: (property: string) => string, hasSize: boolean): boolean {
+  const isAtMost = (most: number, ...properties: string[]) =>
+    properties.map(style).some((value) => pixels(value) <= most && !/[1-9].*%/.test(value));
+  const isOutOfFlow = /absolute|fixed/.test(style("position"));
+  const isMoved = isOutOfFlow || style("position") === "relative";
+  const isSized = hasSize || isOutOfFlow || /left|right/.test(style("float"));
+  return (
+    pixels(style("opacity")) === 0 ||
+    (isMoved && isAtMost(OFF_THE_SCREEN_PIXELS, "left", "top")) ||
+    (isOutOfFlow && CLIPS_ALL.test(style("clip"))) ||
+    CLIPS_ALL.test(style("clip-path")) ||
+    (isSized &&
+      (style("content-visibility") === "hidden" ||
+        isAtMost(OFF_THE_SCREEN_PIXELS, "text-indent", "margin-left") ||
+        style("scale") === "0" ||
+        /scale[xy]?\(0\)/.test(style("transform")) ||
+        (/^(hidden|clip)/.test(style("overflow")) &&
+          isAtMost(1, "width", "height", "max-width", "max-height"))))
+  );
+}
+
+/** One spelling for the usual ways to write a colour. */
+function colourOf(value: string): string {
+  const [, ...rgb] = /^rgba?\( *(\d+)[, ]+(\d+)[, ]+(\d+)(?:[, /]+1)? *\)$/.exec(value) ?? [];
+  if (rgb.length > 0)
+    return `#${rgb.map((it) => Number(it).toString(16).padStart(2, "0")).join("")}`;
+  if (/^#...$/.test(value)) return value.replace(/[^#]/g, "$&$&");
+  const isClear = /^(none|(rgb|hsl)a?\(([^,]*,){3} *[0.]+%? *\)|.*\/ *0%? *\)|#(.{3}0|.{6}00))$/;
+  return isClear.test(value) ? "transparent" : (NAMED[value] ?? value);
+}
