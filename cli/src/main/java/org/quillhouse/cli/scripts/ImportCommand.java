@@ -88,8 +88,7 @@ public final class ImportCommand implements Callable<Integer> {
     HttpAnswer answer = calls.put("/" + story, ninjs);
     if (answer.status() == 409) {
       // The id is free, so this restricts nobody else's story.
-      Optional<AccessList> list =
-          NinjsReader.read(Json.MAPPER.readTree(ninjs), _ -> {}).story().access();
+      Optional<AccessList> list = NinjsReader.accessOf(Json.MAPPER.readTree(ninjs));
       check(calls.put("/" + story + "/access", Json.MAPPER.writeValueAsBytes(list.orElseThrow())));
       answer = calls.put("/" + story, ninjs);
     }

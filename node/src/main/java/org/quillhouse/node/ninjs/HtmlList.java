@@ -1,61 +1,92 @@
 package org.quillhouse.node.ninjs;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import org.jsoup.nodes.Element;
+import org.quillhouse.node.ninjs.Shown.Box;
 
-/// Numbers the items of one list as a browser does. A story's own lists only count 1, 2, 3.
+/// Numbers the items of one list as a browser does.
 final class HtmlList {
   private static final List<String> NUMERALS =
       List.of("m", "cm", "d", "cd", "c", "xc", "l", "xl", "x", "ix", "v", "iv", "i");
   private static final int[] VALUES = {1000, 900, 500, 400, 100, 90, 50, 40, 10, 9, 5, 4, 1};
   private static final int MAX_LETTERED = 3_999;
 
-  private final boolean isNumbered;
-  private final boolean isOneTwoThree;
-  private final String type;
-  private final int step;
-  private long next;
+  private record Item(Box box, String style) {}
+
+  private final Element list;
+  private final List<Item> items = new ArrayList<>(0);
 
   HtmlList(Element list) {
-    isNumbered = list.nameIs("ol");
-    type = list.attr("type");
-    step = list.hasAttr("reversed") ? -1 : 1;
-    next = numberIn(list.attr("start"), step > 0 ? 1 : list.childrenSize());
-    isOneTwoThree =
-        isNumbered
-            && next == 1
-            && step > 0
-            && !type.matches("[aAiI]")
-            && list.closest("li") == null
-            && list.ownText().isEmpty()
-            && list.children().stream().allMatch(HtmlList::isOneLine);
+    this.list = list;
   }
 
-  private static boolean isOneLine(Element item) {
-    return item.nameIs("li")
-        && item.hasText()
-        && !item.hasAttr("value")
-        && item.selectFirst("ul, ol, table") == null;
+  /// @param style as CSS's `list-style-type`
+  void add(Box item, String style) {
+    items.add(new Item(item, style));
   }
 
-  boolean isNumbered() {
-    return isNumbered;
-  }
-
-  boolean isOneTwoThree() {
-    return isOneTwoThree;
-  }
-
-  /// For each item in turn.
-  String numberOf(Element item) {
-    long number = numberIn(item.attr("value"), next);
-    next = number + step;
-    if (!type.matches("[aAiI]") || number < 1 || number > MAX_LETTERED) {
-      return Long.toString(number);
+  /// Gives each item its marker.
+  void number(Consumer<String> drop) {
+    boolean isOrdered = list.nameIs("ol");
+    int step = isOrdered && list.hasAttr("reversed") ? -1 : 1;
+    long next = isOrdered ? HtmlTags.numberIn(list, "start", step > 0 ? 1 : items.size()) : 1;
+    for (Item item : items) {
+      long number = HtmlTags.numberIn(item.box.element, "value", next);
+      next = number + step;
+      item.box.marker = markerOf(number, item.style, drop);
     }
-    String letters = type.equalsIgnoreCase("a") ? lettered((int) number) : roman((int) number);
-    return type.matches("[AI]") ? letters.toUpperCase(Locale.ROOT) : letters;
+  }
+
+  /// Marks the items among `siblings` that a story can number itself, which counts only 1, 2, 3.
+  static void findCounted(List<Shown> siblings) {
+    var numbered = new ArrayList<Box>();
+    for (Shown sibling : siblings) {
+      if (sibling instanceof Box item && item.marker != null && !item.marker.isEmpty()) {
+        numbered.add(item);
+      } else if (sibling.hasWords()) {
+        markIfCounted(numbered);
+        numbered.clear();
+      }
+    }
+    markIfCounted(numbered);
+  }
+
+  private static void markIfCounted(List<Box> items) {
+    int number = 0;
+    for (Box item : items) {
+      number++;
+      boolean isOneLine = item.hasWords() && !item.holdsItem && !item.holdsTable;
+      if (!isOneLine || !List.of(number + ".", number + ")").contains(item.marker)) {
+        return;
+      }
+    }
+    items.forEach(it -> it.isCounted = true);
+  }
+
+  private static String markerOf(long number, String style, Consumer<String> drop) {
+    boolean hasLetters = 1 <= number && number <= MAX_LETTERED;
+    String spelled =
+        switch (style) {
+          case "none", "disc", "circle", "square", "initial" -> "";
+          case "decimal" -> number + ".";
+          case "decimal-leading-zero" -> (0 <= number && number <= 9 ? "0" : "") + number + ".";
+          case "lower-alpha", "lower-latin", "upper-alpha", "upper-latin" ->
+              (hasLetters ? lettered((int) number) : Long.toString(number)) + ".";
+          case "lower-roman", "upper-roman" ->
+              (hasLetters ? roman((int) number) : Long.toString(number)) + ".";
+          default -> {
+            if (style.length() >= 2 && "\"'".indexOf(style.charAt(0)) >= 0) {
+              String words = style.substring(1, style.length() - 1).strip();
+              yield words.codePoints().anyMatch(Character::isLetterOrDigit) ? words : "";
+            }
+            drop.accept("a list's own numerals, for which 1, 2, 3 stand");
+            yield number + ".";
+          }
+        };
+    return style.startsWith("upper-") ? spelled.toUpperCase(Locale.ROOT) : spelled;
   }
 
   private static String lettered(int number) {
@@ -68,11 +99,5 @@ final class HtmlList {
       letters.repeat(NUMERALS.get(index), left / VALUES[index]);
     }
     return letters.toString();
-  }
-
-  static long numberIn(String attribute, long otherwise) {
-    return attribute.strip().matches("-?[0-9]{1,9}")
-        ? Long.parseLong(attribute.strip())
-        : otherwise;
   }
 }

@@ -1,126 +1,102 @@
 package org.quillhouse.node.ninjs;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import org.jsoup.nodes.Document;
 import org.jsoup.nodes.Element;
 import org.jsoup.parser.Parser;
 import org.jsoup.parser.StreamParser;
-import org.jspecify.annotations.Nullable;
+import org.jsoup.parser.Tag;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.text.edit.Unicode;
 import org.quillhouse.text.format.FormattedText;
-import org.quillhouse.text.format.Html;
-import org.quillhouse.text.format.Span;
 
-/// Turns a body's HTML into text and formatting. Only words and the eight styles are kept, so no
+/// Turns HTML or XHTML into text and formatting. Only words and the eight styles are kept, so no
 /// script or address in it can become active. Nothing is fetched.
-final class HtmlReader {
-  /// For an element, its text's node and its spans.
-  private static final int BYTES_AN_ELEMENT = 400;
+record HtmlReader(ReadingCost cost, Consumer<String> drop) {
+  /// Twice what [ShownPage] takes, so that the parser changes nothing that is then read.
+  private static final int MAX_XML_DEPTH = 2_000;
 
-  private HtmlReader() {}
+  private static final Pattern CELL = Pattern.compile("(?i)<t[dh][\\s>]");
+  private static final Pattern TABLE = Pattern.compile("(?i)<table[\\s>]");
 
-  /// @param plain the same body as plain text, if the document has that too
-  /// @param reserve is told how many bytes are needed so far
-  static FormattedText read(
-      String html, @Nullable String plain, LongConsumer reserve, Consumer<String> drop) {
-    Document page = parse(html, reserve);
-    Optional<FormattedText> exact =
-        plain == null ? Optional.empty() : asExported(page, html, plain);
-    FormattedText text = exact.orElseGet(() -> new HtmlWalk(false, drop).read(page));
+  record Source(String markup, boolean isXml) {}
+
+  FormattedText read(Source html) {
+    FormattedText text = new HtmlWalk(new ShownPage(parse(html), cost, drop), cost, drop).read();
     if (!Unicode.isWellFormed(text.text())) {
       throw HttpProblem.badRequest("The HTML names half of a character.");
-    }
-    if (exact.isEmpty() && plain != null && !lettersOf(plain).equals(lettersOf(text.text()))) {
-      drop.accept("the plain body, whose words are not those of the HTML");
     }
     return text;
   }
 
   /// For a headline, which has no formatting.
-  static String wordsOf(String html, LongConsumer reserve, Consumer<String> drop) {
-    FormattedText text = read(html, null, reserve, drop);
+  String wordsOf(Source html) {
+    FormattedText text = read(html);
     if (!text.spans().isEmpty()) {
       drop.accept("the headline's formatting");
     }
     return text.text().replace('\n', ' ');
   }
 
-  /// A parser makes more elements than there are tags, so they are counted as they come.
-  private static Document parse(String html, LongConsumer reserve) {
-    try (StreamParser parser = new StreamParser(Parser.htmlParser()).parse(html, "")) {
-      long elements = 0;
-      for (Element _ : (Iterable<Element>) parser::iterator) {
-        if (++elements % 64 == 0) {
-          reserve.accept(BYTES_AN_ELEMENT * elements);
-        }
-      }
-      return parser.document();
+  private Document parse(Source html) {
+    Parser parser =
+        html.isXml
+            ? Parser.xmlParser().setMaxDepth(MAX_XML_DEPTH).setTrackErrors(1).setTrackPosition(true)
+            : Parser.htmlParser();
+    Document page;
+    try (StreamParser stream = new StreamParser(parser).parse(cost.readerOf(html.markup), "")) {
+      stream.iterator().forEachRemaining(_ -> cost.step());
+      page = stream.document();
+    }
+    if (!parser.getErrors().isEmpty()) {
+      throw notWellFormed(parser.getErrors().getFirst().toString());
+    }
+    if (!html.isXml && CELL.matcher(html.markup).find() && !TABLE.matcher(html.markup).find()) {
+      throw HttpProblem.badRequest(
+          "The HTML has cells but no <table>, so a browser runs their words together.");
+    }
+    page.forEach(html.isXml ? HtmlReader::takeAsHtml : HtmlReader::checkIsClosed);
+    return page;
+  }
+
+  /// A browser knows an element by its namespace, whatever its prefix is.
+  private static void takeAsHtml(Element element) {
+    Tag tag = element.tag();
+    if (!tag.prefix().isEmpty()
+        && (tag.namespace().equals(Parser.NamespaceHtml)
+            || tag.namespace().equals(Parser.NamespaceMathml)
+            || tag.namespace().equals(Parser.NamespaceSvg))) {
+      element.tagName(tag.localName(), tag.namespace());
+    }
+    // The library forgives that, and puts all that follows inside the element.
+    if (element.childNodeSize() > 0
+        && !(element instanceof Document)
+        && (!element.endSourceRange().isTracked() || element.endSourceRange().isImplicit())) {
+      throw notWellFormed("<" + element.normalName() + "> is not closed");
     }
   }
 
-  /// HTML has no empty lines or runs of spaces. So the plain text is taken, if with the HTML's
-  /// styles it gives that very HTML, as every export's does.
-  private static Optional<FormattedText> asExported(Document page, String html, String plain) {
-    FormattedText lines = new HtmlWalk(true, _ -> {}).read(page);
-    if (!lines.text().replace("\n", "").equals(plain.replace("\n", ""))) {
-      return Optional.empty();
-    }
-    List<Integer> from = lineStartsIn(lines.text());
-    List<Integer> to = lineStartsIn(plain);
-    if (from.size() != to.size()) {
-      return Optional.empty();
-    }
-    var shifts = new TreeMap<Integer, Integer>();
-    for (int line = 0; line < from.size(); line++) {
-      shifts.put(from.get(line), to.get(line) - from.get(line));
-    }
-    var spans = new ArrayList<Span>();
-    for (Span span : lines.spans()) {
-      int shift = shifts.headMap(span.from(), true).lastEntry().getValue();
-      spans.add(new Span(span.from() + shift, span.to() + shift, span.style(), span.value()));
-    }
-    var text = new FormattedText(plain, spans);
-    try {
-      return Optional.of(text)
-          .filter(it ->
-              Html.of(it, 0, Integer.MAX_VALUE, length -> checkSame(length, html)).equals(html));
-    } catch (OtherLengthException _) {
-      return Optional.empty();
+  /// HTML passes over the slash of `<iframe/>`, so the rest of the story would be inside it.
+  private static void checkIsClosed(Element element) {
+    String name = element.normalName();
+    if (element.tag().is(Tag.SeenSelfClose)
+        && element.childNodeSize() > 0
+        && element.tag().namespace().equals(Parser.NamespaceHtml)
+        && (HtmlTags.UNSHOWN.contains(name)
+            || HtmlTags.REPLACED.contains(name)
+            || name.matches("s|strike|del|sup|sub"))
+        && !name.equals("colgroup")) {
+      throw HttpProblem.badRequest(
+          "In text/html, <%s/> does not close itself, and takes in all that follows it. If this is XHTML, give it the contentType application/xhtml+xml."
+              .formatted(name));
     }
   }
 
-  private static final class OtherLengthException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
-  /// A link is written again in each of its paragraphs, so the HTML could be far longer.
-  private static void checkSame(long length, String html) {
-    if (length != html.length()) {
-      throw new OtherLengthException();
-    }
-  }
-
-  /// Of the lines that are not empty, in code points.
-  private static List<Integer> lineStartsIn(String text) {
-    var starts = new ArrayList<Integer>();
-    int last = '\n';
-    for (int index = 0, at = 0; index < text.length(); index += Character.charCount(last), at++) {
-      boolean followsBreak = last == '\n';
-      last = text.codePointAt(index);
-      if (followsBreak && last != '\n') {
-        starts.add(at);
-      }
-    }
-    return starts;
-  }
-
-  private static String lettersOf(String text) {
-    return text.replaceAll("(?U)\\s+", "");
+  private static HttpProblem notWellFormed(String cause) {
+    return HttpProblem.badRequest(
+        "The XHTML is not well-formed: "
+            + cause.substring(0, Math.min(200, cause.length()))
+            + ". If this is HTML, give it the contentType text/html.");
   }
 }

@@ -1,360 +1,353 @@
 package org.quillhouse.node.ninjs;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
-import java.util.regex.Pattern;
-import org.jsoup.nodes.Document;
 import org.jsoup.nodes.Element;
-import org.jsoup.nodes.Node;
-import org.jsoup.nodes.TextNode;
-import org.jsoup.parser.Parser;
-import org.jsoup.select.NodeFilter;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.ninjs.Look.Spaces;
+import org.quillhouse.node.ninjs.Shown.Box;
+import org.quillhouse.node.ninjs.Shown.Display;
+import org.quillhouse.node.ninjs.Shown.Run;
 import org.quillhouse.node.ninjs.StyledLines.Gap;
 import org.quillhouse.text.format.FormattedText;
 import org.quillhouse.text.format.Style;
 
-/// One walk over a parsed page. Customers also get the plain text, so **whatever would be false
+/// Writes a [ShownPage] as a story. Customers also get the plain text, so **whatever would be false
 /// there is spelled out**, in the same words as the editor uses for a paste. Used once.
-final class HtmlWalk implements NodeFilter {
-  private static final Set<String> UNSHOWN =
-      names(
-          "script style template noscript title img picture svg video audio iframe object embed canvas select textarea input button annotation annotation-xml mphantom");
-
-  private static final Set<String> BLOCKS =
-      names(
-          "address article aside blockquote body br caption center dd details dialog dir div dl dt fieldset figcaption figure footer form h1 h2 h3 h4 h5 h6 header hgroup hr legend li listing main menu nav ol p pre search section summary table tbody td tfoot th thead tr ul xmp");
-
-  /// An element that is neither is on the line in running text, as NITF's `org` is, and else a
-  /// block, as its `hl1` is.
-  private static final Set<String> INLINE =
-      names(
-          "a abbr b bdi bdo big cite code data del dfn em font i ins kbd label mark nobr q s samp small span strike strong sub sup time tt u var wbr");
-
+final class HtmlWalk {
   /// The parts of a formula that read from left to right.
   private static final Set<String> PLAIN_MATH =
-      names("math semantics mrow mstyle mpadded mspace mi mn mo ms mtext mfrac msup msub msqrt");
-
-  /// Those that lose nothing, but for their attributes.
-  private static final Set<String> KEPT =
-      names(
-          "a b strong i em sup q span p div section article main header footer br h1 h2 h3 h4 h5 h6 ul ol li table thead tbody tfoot tr td th body");
-
-  /// Digits on the two sides of these elements' edges are one number.
-  private static final Set<String> ON_THE_LINE = names("a b strong i em u span");
-
-  private static final String FIGURES = "0123456789+-−–=()";
-  private static final String RAISED = "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁻⁼⁽⁾";
-  private static final String LOWERED = "₀₁₂₃₄₅₆₇₈₉₊₋₋₋₌₍₎";
-
-  /// These read the same on the line: signs, a note in brackets, and the endings of ordinals.
-  private static final Pattern NEEDS_NO_RAISING =
-      Pattern.compile("(?iu)[^\\p{L}\\p{Nd}]+|\\[.*]|st|nd|rd|th|er?|re|ère|ème|[oºª]");
+      HtmlTags.names(
+          "math semantics mrow mstyle mpadded mspace mi mn mo ms mtext mfrac msup msub msqrt");
 
   /// What holds inside one element.
-  private static final class Scope {
-    Map<Style, String> styles = Map.of();
-    IntUnaryOperator spelling = IntUnaryOperator.identity();
-    boolean keepsSpaces;
-    boolean isStruck;
-    boolean isInSymbolFont;
-
-    /// Inside a cell or an item, which must stay one line.
-    boolean isOneLine;
-
-    @Nullable HtmlList list;
-    @Nullable HtmlTable table;
-
-    // These are not inherited.
-    Gap gap = Gap.NONE;
-    String closing = "";
-    boolean mayMoveDigits;
-    boolean isRunningText;
-    boolean hasHadChild;
-
-    Scope inner() {
-      var inner = new Scope();
-      inner.styles = styles;
-      inner.spelling = spelling;
-      inner.keepsSpaces = keepsSpaces;
-      inner.isStruck = isStruck;
-      inner.isInSymbolFont = isInSymbolFont;
-      inner.isOneLine = isOneLine;
-      inner.list = list;
-      inner.table = table;
-      return inner;
-    }
-
+  ///
+  /// @param spelling whose forms its figures take
+  /// @param isOneLine inside a cell or an item, which must stay one line
+  private record Scope(
+      Map<Style, String> styles, @Nullable Shift spelling, boolean isOneLine, boolean isQuoted) {
     /// @param value null takes the style off, and so any style of paragraphs
-    void set(Style style, @Nullable String value) {
+    Scope with(Style style, @Nullable String value) {
+      if (Objects.equals(styles.get(style), value) && (value != null || !style.isOfParagraphs())) {
+        return this;
+      }
       var next = new EnumMap<Style, String>(Style.class);
       next.putAll(styles);
-      next.keySet().removeIf(it -> it == style || (it.isOfParagraphs() && style.isOfParagraphs()));
-      if (value != null) {
-        next.put(style, value);
+      if (style.isOfParagraphs()) {
+        next.keySet().removeIf(Style::isOfParagraphs);
       }
-      styles = next;
+      next.compute(style, (_, _) -> value);
+      return new Scope(next, spelling, isOneLine, isQuoted);
+    }
+
+    Scope oneLine(boolean isSo) {
+      return new Scope(styles, spelling, isSo, isQuoted);
+    }
+
+    boolean isInCell() {
+      return isOneLine && styles.containsKey(Style.ROW);
+    }
+
+    Gap lineBreak() {
+      return isOneLine ? Gap.SLASH : Gap.LINE;
     }
   }
 
-  private final boolean isExported;
+  private final ShownPage page;
+  private final ReadingCost cost;
   private final Consumer<String> drop;
   private final StyledLines out = new StyledLines();
-  private final Deque<Scope> scopes = new ArrayDeque<>();
-  private boolean isAtDoubtfulEdge;
 
-  /// @param isExported whether to read it as Quillhouse writes it, with every space of a paragraph
-  HtmlWalk(boolean isExported, Consumer<String> drop) {
-    this.isExported = isExported;
+  /// The mark ends with each line and each cell, so that no part of a story lacks it.
+  private boolean isInStrike;
+
+  HtmlWalk(ShownPage page, ReadingCost cost, Consumer<String> drop) {
+    this.page = page;
+    this.cost = cost;
     this.drop = drop;
-    scopes.push(new Scope());
   }
 
-  FormattedText read(Document page) {
-    if (page.selectFirst("style, link, [class]") != null) {
-      drop.accept("classes and style sheets, so whatever they struck out, raised or hid is plain");
-    }
-    page.head().children().stream()
-        .filter(it -> it.nameIs("title") || it.nameIs("script"))
-        .forEach(it -> drop.accept("<" + it.normalName() + ">"));
-    page.body().filter(this);
+  FormattedText read() {
+    write(page.root, new Scope(Map.of(), null, false, false));
     return out.finish();
   }
 
-  @Override
-  public FilterResult head(Node node, int depth) {
-    if (node instanceof TextNode text) {
-      if (!text.isBlank() || !isMath(text.parent())) {
-        text.getWholeText().codePoints().forEach(this::onCharacter);
-      }
-    } else if (node.nameIs("rp")) {
-      return FilterResult.SKIP_ENTIRELY;
-    } else if (node instanceof Element element) {
-      var css = new InlineCss(element);
-      if (UNSHOWN.contains(element.normalName()) || css.hides()) {
-        drop.accept(css.hides() ? "hidden words" : "<" + element.normalName() + ">");
-        isAtDoubtfulEdge = true;
-        return FilterResult.SKIP_ENTIRELY;
-      }
-      enter(element, css);
+  private void write(Shown part, Scope scope) {
+    cost.step();
+    switch (part) {
+      case Run run -> writeRun(run, scope);
+      case Box box -> writeBox(box, styled(box, scope));
     }
-    return FilterResult.CONTINUE;
   }
 
-  @Override
-  public FilterResult tail(Node node, int depth) {
-    if (node instanceof Element element) {
-      Scope scope = scopes.pop();
-      out.addClosing(scope.closing);
-      if (element.nameIs("li") || !scope.closing.isEmpty()) {
-        out.endLabel();
-      }
-      if (element.nameIs("tr") && scope.table != null && !scopes.element().isOneLine) {
-        addTabs(scope.table.endRow(), scope);
-      }
-      out.ask(scope.gap, scopes.element().styles);
-      isAtDoubtfulEdge |= scope.mayMoveDigits;
+  private Scope styled(Box box, Scope outer) {
+    Scope scope =
+        outer
+            .with(Style.BOLD, box.look.isBold() ? Style.ON : null)
+            .with(Style.ITALIC, box.look.isItalic() ? Style.ON : null);
+    if (!box.element.nameIs("a") || !box.element.hasAttr("href")) {
+      return scope;
     }
-    return FilterResult.CONTINUE;
+    String address = box.element.attr("href").strip();
+    if (Style.LINK.takes(address)) {
+      return scope.with(Style.LINK, address);
+    }
+    drop.accept("links whose address is not a whole http, https, mailto or tel one");
+    return scope;
   }
 
-  private void onCharacter(int character) {
-    Scope scope = scopes.element();
-    if (scope.keepsSpaces && (character == '\n' || character == '\r')) {
-      out.ask(scope.isOneLine ? Gap.SLASH : Gap.LINE, scope.styles);
-    } else if (" \t\n\r\f".indexOf(character) >= 0
-        && (!scope.keepsSpaces || (character == '\t' && scope.styles.containsKey(Style.ROW)))) {
-      out.ask(Gap.SPACE, scope.styles);
+  private void writeRun(Run run, Scope scope) {
+    if (run.isKeptApart
+        && scope.spelling == null
+        && run.look.isStruck() == isInStrike
+        && out.endsInFigure()) {
+      drop.accept("how touching figures were drawn, so [?] is between them");
+      add("[?]", run.look, scope);
+    }
+    if (run.shift == null) {
+      writeText(run, scope);
     } else {
-      int spelled =
-          scope.spelling.applyAsInt(scope.isInSymbolFont ? SymbolFont.shown(character) : character);
-      if (isAtDoubtfulEdge && !isExported && Character.isDigit(spelled) && out.endsWithDigit()) {
-        drop.accept("how touching figures were drawn, so [?] is between them");
-        add("[?]", scope);
+      String letters = ShownPage.shortWordsOf(List.of(run));
+      offTheLine(run.shift, letters, run.look, scope, it -> writeText(run, it));
+    }
+  }
+
+  private void writeText(Run run, Scope scope) {
+    Spaces spaces = run.look.spaces();
+    for (int at = 0, next; at < run.text.length(); at += Character.charCount(next)) {
+      next = run.text.codePointAt(at);
+      if (spaces != Spaces.COLLAPSED && (next == '\n' || next == '\r')) {
+        breakWith(scope.lineBreak(), scope);
+      } else if (" \t\n\r\f".indexOf(next) >= 0
+          && (spaces != Spaces.KEPT || (next == '\t' && scope.isInCell()))) {
+        out.ask(Gap.SPACE, scope.styles);
+      } else {
+        add(scope.spelling == null ? next : scope.spelling.formOf(next), run.look, scope);
       }
-      isAtDoubtfulEdge = false;
-      out.add(spelled, scope.styles);
     }
   }
 
-  private void enter(Element element, InlineCss css) {
-    String name = element.normalName();
-    Scope outer = scopes.element();
-    Scope scope = outer.inner();
-    scopes.push(scope);
-    if (!KEPT.contains(name)) {
-      drop.accept("<" + name + ">, but not its words");
-    }
-    if (element.hasAttr("style")) {
-      drop.accept("styles other than bold, italic and superscript");
-    }
-    boolean isInline = INLINE.contains(name) || (outer.isRunningText && !BLOCKS.contains(name));
-    scope.isRunningText =
-        isInline || name.matches("p|h[1-6]|li|t[dh]|math|ruby") || !element.ownText().isEmpty();
-    if (!isInline || css.makesBlock()) {
-      enterBlock(element, outer, scope);
-    }
-    css.font().ifPresent(it -> scope.isInSymbolFont = it.equals("symbol"));
-    if (isMath(element)) {
-      enterMath(element, outer, scope);
-    }
-    scope.mayMoveDigits =
-        !ON_THE_LINE.contains(name) || element.hasAttr("class") || element.hasAttr("style");
-    isAtDoubtfulEdge |= scope.mayMoveDigits;
-    css.isBold(name.equals("b") || name.equals("strong"))
-        .ifPresent(it -> scope.set(Style.BOLD, it ? Style.ON : null));
-    if (name.equals("i") || name.equals("em") || css.isItalic()) {
-      scope.set(Style.ITALIC, Style.ON);
-    }
-    if (name.equals("a") && element.hasAttr("href")) {
-      enterLink(element.attr("href").strip(), scope);
-    }
-    if (!scope.isStruck && (name.matches("s|strike|del") || css.strikesOut())) {
-      scope.isStruck = true;
-      wrap(element, "[struck out: ", "]", scope);
-    }
-    if (name.equals("sup") || css.isAligned("super")) {
-      enterRaised(element, scope);
-    } else if (name.equals("sub") || css.isAligned("sub")) {
-      moveOffTheLine(element, LOWERED, "_(", scope);
-    } else if (name.equals("q")) {
-      wrap(element, "“", "”", scope);
-    } else if (name.equals("rt")) {
-      wrap(element, "(", ")", scope);
-    } else if (name.equals("figcaption")) {
-      wrap(element, "[Picture caption: ", "]", scope);
+  private void writeBox(Box box, Scope scope) {
+    if (box.marker != null) {
+      writeItem(box, box.marker, scope);
+    } else if (box.display == Display.INLINE) {
+      writeMarked(box, scope);
+    } else if (!box.hasWords() && !box.holdsItem) {
+      breakWith(scope.lineBreak(), scope);
+    } else if (box.display == Display.TABLE) {
+      writeTable(box, scope);
+    } else if (HtmlTags.LISTS.contains(box.element.normalName()) && !scope.isInCell()) {
+      breakWith(scope.isOneLine ? Gap.LINE : Gap.NEW_GROUP, scope);
+      writeMarked(box, scope.with(Style.ROW, null).oneLine(false));
+      breakWith(Gap.LINE, scope);
+    } else {
+      boolean isSubhead = !scope.isOneLine && HtmlTags.HEADINGS.contains(box.element.normalName());
+      breakWith(scope.lineBreak(), scope);
+      writeMarked(box, isSubhead ? scope.with(Style.SUBHEAD, Style.ON) : scope);
+      breakWith(scope.lineBreak(), scope);
     }
   }
 
-  private static boolean isMath(@Nullable Element element) {
-    return element != null && element.tag().namespace().equals(Parser.NamespaceMathml);
+  private void writeItem(Box item, String marker, Scope outer) {
+    boolean isLabelled = !marker.isEmpty() && (outer.isInCell() || !item.isCounted);
+    Scope scope =
+        outer.isInCell()
+            ? outer
+            : outer
+                .with(marker.isEmpty() ? Style.BULLET : Style.NUMBER, isLabelled ? null : Style.ON)
+                .oneLine(true);
+    Gap gap = outer.isInCell() ? Gap.SLASH : Gap.LINE;
+    boolean beginsList = !isLabelled && (marker.equals("1.") || marker.equals("1)"));
+    breakWith(beginsList ? Gap.NEW_GROUP : gap, scope);
+    if (isLabelled) {
+      add(marker, item.look, scope);
+      out.askForLabelsSpace(scope.styles);
+    }
+    writeMarked(item, scope);
+    out.endLabel();
+    breakWith(gap, outer);
+  }
+
+  private void writeTable(Box box, Scope outer) {
+    var table = new HtmlTable(box, cost);
+    Scope around = outer.isInCell() ? outer : outer.with(Style.ROW, null).oneLine(false);
+    table.captionsAbove.forEach(it -> write(it, around));
+    breakWith(outer.isInCell() ? Gap.SLASH : outer.isOneLine ? Gap.LINE : Gap.NEW_GROUP, around);
+    boolean isLayout = table.isLayout();
+    Scope inRow = isLayout ? around : around.with(Style.ROW, Style.ON).oneLine(true);
+    for (List<HtmlTable.Cell> row : table.rows) {
+      if (isLayout) {
+        row.forEach(it -> write(it.content(), around));
+      } else if (!row.isEmpty()) {
+        writeRow(row, table.columns(), outer.isInCell(), inRow);
+      }
+      breakWith(around.lineBreak(), around);
+    }
+    table.captionsBelow.forEach(it -> write(it, around));
+  }
+
+  /// @param isInCell whether its table is inside another's cell, where a bar stands for each tab
+  private void writeRow(List<HtmlTable.Cell> cells, int columns, boolean isInCell, Scope scope) {
+    int next = 0;
+    for (int column = 0; column < columns; column++) {
+      endStrike();
+      if (column > 0 && isInCell) {
+        out.addBar(column > 1 || (next > 0 && cells.getFirst().content().hasWords()), scope.styles);
+      } else if (column > 0) {
+        out.add('\t', scope.styles);
+      }
+      if (next < cells.size() && cells.get(next).column() == column) {
+        Shown content = cells.get(next++).content();
+        if (content instanceof Box cell && cell.display == Display.CELL) {
+          writeCell(cell, scope);
+        } else {
+          write(content, scope);
+        }
+      }
+    }
+    out.endLabel();
+  }
+
+  private void writeCell(Box cell, Scope scope) {
+    if (cell.hasWords()) {
+      writeMarked(cell, styled(cell, scope));
+    }
+  }
+
+  /// Its children, between whatever marks say how they were drawn.
+  private void writeMarked(Box box, Scope scope) {
+    if (box.shift != null && box.hasWords()) {
+      String letters = box.holdsShift ? "" : page.shortWordsOf(box);
+      offTheLine(box.shift, letters, box.look, scope, it -> writeChildren(box, it));
+    } else if (!box.hasWords()) {
+      writeChildren(box, scope);
+    } else if (HtmlTags.isMath(box.element)) {
+      writeMath(box, scope);
+    } else if (box.hasQuotationMarks && !page.isQuoted(box)) {
+      var quoted = new Scope(scope.styles, scope.spelling, scope.isOneLine, true);
+      wrap(scope.isQuoted ? "‘" : "“", box, scope.isQuoted ? "’" : "”", quoted);
+    } else if (box.element.nameIs("rt")) {
+      wrap("(", box, ")", scope);
+    } else if (box.element.nameIs("figcaption") && !isOfTable(box.element)) {
+      wrap("[Picture caption: ", box, "]", scope);
+    } else {
+      writeChildren(box, scope);
+    }
+  }
+
+  private static boolean isOfTable(Element caption) {
+    Element figure = caption.parent();
+    return figure != null
+        && figure.selectFirst("img, picture, video") == null
+        && figure.selectFirst("table, blockquote") != null;
+  }
+
+  private void writeChildren(Box box, Scope scope) {
+    if (box.holdsItem && !scope.isOneLine && box.element.closest("li") == null) {
+      HtmlList.findCounted(box.children);
+    }
+    for (int index = 0; index < box.children.size(); index++) {
+      write(box.children.get(index), scope);
+    }
   }
 
   /// A layout with no usual spelling is named, with its parts in their order.
-  private void enterMath(Element element, Scope outer, Scope scope) {
-    String name = element.normalName();
-    Element parent = element.parent();
-    String within = parent != null && isMath(parent) ? parent.normalName() : "math";
-    boolean isFirst = !outer.hasHadChild;
-    outer.hasHadChild = true;
-    if (within.equals("mfrac")) {
-      add(isFirst ? "" : "/", outer);
-    } else if (!isFirst && !PLAIN_MATH.contains(within)) {
-      add(",", outer);
-      out.ask(Gap.SPACE, outer.styles);
+  private void writeMath(Box box, Scope scope) {
+    String name = box.element.normalName();
+    if (name.equals("mfrac") && out.endsInFigure()) {
+      out.ask(Gap.SPACE, scope.styles);
     }
-    if (!isFirst && within.equals("msup")) {
-      moveOffTheLine(element, RAISED, "^(", scope);
-    } else if (!isFirst && within.equals("msub")) {
-      moveOffTheLine(element, LOWERED, "_(", scope);
-    } else if (within.matches("mfrac|msup|msub") && !name.matches("mn|mi")) {
-      wrap(element, "(", ")", scope);
-    }
-    if (name.equals("mfrac") && out.endsWithDigit()) {
-      out.ask(Gap.SPACE, outer.styles);
-    } else if (name.equals("msqrt")) {
-      wrap(element, "√(", ")", scope);
-    } else if (!PLAIN_MATH.contains(name)) {
-      wrap(element, "[" + name + ": ", "]", scope);
-    }
-  }
-
-  private void enterBlock(Element element, Scope outer, Scope scope) {
-    String name = element.normalName();
-    boolean isInCell = outer.isOneLine && outer.styles.containsKey(Style.ROW);
-    scope.gap = outer.isOneLine ? Gap.SLASH : Gap.LINE;
-    scope.keepsSpaces |= name.equals("pre") || (isExported && name.matches("p|h2|li|td"));
-    if (name.equals("ul") || name.equals("ol")) {
-      scope.list = new HtmlList(element);
-    }
-    if (!isInCell && name.matches("ul|ol|table")) {
-      scope.gap = Gap.LINE;
-      scope.isOneLine = false;
-      scope.table = name.equals("table") ? new HtmlTable() : null;
-      scope.set(Style.ROW, null);
-      out.ask(outer.isOneLine ? Gap.LINE : Gap.NEW_GROUP, Map.of());
-    } else if (!isInCell && name.matches("t[dh]") && scope.table != null) {
-      scope.gap = Gap.NONE;
-      scope.isOneLine = true;
-      addTabs(scope.table.beginCell(element), scope);
-    } else if (name.equals("li")) {
-      enterItem(element, isInCell, scope);
-    } else {
-      if (!outer.isOneLine && name.matches("tr|h[1-6]")) {
-        scope.set(name.equals("tr") ? Style.ROW : Style.SUBHEAD, Style.ON);
+    boolean isNamed = !PLAIN_MATH.contains(name);
+    open(isNamed ? "[" + name + ": " : name.equals("msqrt") ? "√(" : "", box.look, scope);
+    for (int index = 0; index < box.children.size(); index++) {
+      Shown part = box.children.get(index);
+      if (index > 0 && (isNamed || name.equals("mfrac"))) {
+        open(isNamed ? ", " : "/", box.look, scope);
       }
-      out.ask(scope.gap, outer.styles);
+      if (!(part instanceof Box inner) || !name.matches("mfrac|msup|msub")) {
+        write(part, scope);
+      } else if (index > 0 && !name.equals("mfrac")) {
+        String letters = inner.endRun - inner.firstRun == 1 ? page.shortWordsOf(inner) : "";
+        Shift shift = name.equals("msup") ? Shift.RAISED : Shift.LOWERED;
+        offTheLine(
+            shift,
+            Shift.hasFormsFor(letters) ? letters : "",
+            box.look,
+            scope,
+            it -> write(inner, it));
+      } else {
+        boolean isOneTerm = inner.element.nameIs("mn") || inner.element.nameIs("mi");
+        open(isOneTerm ? "" : "(", box.look, scope);
+        write(inner, scope);
+        close(isOneTerm ? "" : ")", box.look);
+      }
+    }
+    close(isNamed ? "]" : name.equals("msqrt") ? ")" : "", box.look);
+  }
+
+  /// @param letters those of the words, or empty if they are many or have raised ones among them
+  private void offTheLine(
+      Shift shift, String letters, Look look, Scope scope, Consumer<Scope> writeWords) {
+    if (Shift.hasFormsFor(letters)) {
+      writeWords.accept(new Scope(scope.styles, shift, scope.isOneLine, scope.isQuoted));
+    } else if (Shift.isTrueOnTheLine(letters)) {
+      writeWords.accept(shift == Shift.RAISED ? scope.with(Style.SUPERSCRIPT, Style.ON) : scope);
+    } else {
+      open(shift.opening, look, scope);
+      writeWords.accept(scope);
+      close(")", look);
     }
   }
 
-  private void enterItem(Element item, boolean isInCell, Scope scope) {
-    HtmlList list = scope.list;
-    boolean isNumbered = list != null && list.isNumbered();
-    String label =
-        list != null && isNumbered && !isExported && (isInCell || !list.isOneTwoThree())
-            ? list.numberOf(item) + "."
-            : "";
-    if (!isInCell) {
-      scope.gap = Gap.LINE;
-      scope.isOneLine = true;
-      scope.set(isNumbered ? Style.NUMBER : Style.BULLET, label.isEmpty() ? Style.ON : null);
-    }
-    out.ask(scope.gap, scope.styles);
-    if (!label.isEmpty()) {
-      add(label, scope);
+  private void wrap(String opening, Box box, String closing, Scope scope) {
+    open(opening, box.look, scope);
+    writeChildren(box, scope);
+    close(closing, box.look);
+  }
+
+  private void open(String opening, Look look, Scope scope) {
+    add(opening.stripTrailing(), look, scope);
+    if (opening.endsWith(" ")) {
       out.askForLabelsSpace(scope.styles);
     }
   }
 
-  private void enterLink(String address, Scope scope) {
-    if (Style.LINK.takes(address)) {
-      scope.set(Style.LINK, address);
-    } else {
-      drop.accept("links whose address is not a whole http, https, mailto or tel one");
+  private void close(String closing, Look look) {
+    if (!closing.isEmpty() && !look.isStruck()) {
+      endStrike();
+    }
+    out.addClosing(closing);
+  }
+
+  private void breakWith(Gap gap, Scope scope) {
+    endStrike();
+    out.ask(gap, scope.styles);
+  }
+
+  private void endStrike() {
+    if (isInStrike) {
+      out.addClosing("]");
+      isInStrike = false;
     }
   }
 
-  /// After a digit, a superscript would be another number in the plain text.
-  private void enterRaised(Element element, Scope scope) {
-    if (isExported || !out.endsWithDigit() || NEEDS_NO_RAISING.matcher(element.text()).matches()) {
-      scope.set(Style.SUPERSCRIPT, Style.ON);
-    } else {
-      moveOffTheLine(element, RAISED, "^(", scope);
+  private void add(String words, Look look, Scope scope) {
+    for (int at = 0; at < words.length(); at = words.offsetByCodePoints(at, 1)) {
+      add(words.codePointAt(at), look, scope);
     }
   }
 
-  private void moveOffTheLine(Element element, String forms, String otherwise, Scope scope) {
-    if (element.text().chars().allMatch(it -> FIGURES.indexOf(it) >= 0)) {
-      scope.spelling = it -> FIGURES.indexOf(it) < 0 ? it : forms.charAt(FIGURES.indexOf(it));
-    } else {
-      wrap(element, otherwise, ")", scope);
+  private void add(int character, Look look, Scope scope) {
+    if (!look.isStruck()) {
+      endStrike();
+    } else if (!isInStrike && Shown.isLetter(character)) {
+      isInStrike = true;
+      add("[struck out: ", look, scope);
     }
-  }
-
-  private void wrap(Element element, String opening, String closing, Scope scope) {
-    if (element.hasText()) {
-      add(opening.stripTrailing(), scope);
-      if (opening.endsWith(" ")) {
-        out.askForLabelsSpace(scope.styles);
-      }
-      scope.closing = closing + scope.closing;
-    }
-  }
-
-  private void addTabs(int count, Scope scope) {
-    add("\t".repeat(count), scope);
-  }
-
-  private void add(String words, Scope scope) {
-    words.codePoints().forEach(it -> out.add(it, scope.styles));
-  }
-
-  private static Set<String> names(String spaced) {
-    return Set.of(spaced.split(" ", -1));
+    out.add(character, scope.styles);
   }
 }

@@ -3,7 +3,6 @@ package org.quillhouse.node.ninjs;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -14,7 +13,6 @@ import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.DeskFields;
@@ -35,7 +33,19 @@ public final class NinjsReader {
   /// Earlier versions spell these so. Dropping one would lose the words, or an embargo.
   private static final List<String> OF_EARLIER_NINJS =
       List.of(
-          "embargoed", "pubstatus", "headline", "body_html", "body_text", "body_xhtml", "ednote");
+          "embargoed",
+          "embargoeduntil",
+          "pubstatus",
+          "headline",
+          "body_html",
+          "body_text",
+          "body_xhtml",
+          "ednote",
+          "contenttype",
+          "charcount",
+          "wordcount",
+          "versioncreated",
+          "firstcreated");
 
   private static final Pattern TOPIC =
       Pattern.compile("(?:https?://cv\\.iptc\\.org/newscodes/mediatopic/|medtop:)([0-9]{8})");
@@ -48,32 +58,38 @@ public final class NinjsReader {
 
   public record Read(WholeStory story, SortedSet<String> dropped) {}
 
-  private final LongConsumer reserve;
   private final SortedMap<String, String> fields = new TreeMap<>();
   private final SortedSet<String> dropped = new TreeSet<>();
   private StoryState state = StoryState.DRAFT;
   private Optional<AccessList> access = Optional.empty();
-  private @Nullable String plain;
-  private @Nullable String html;
 
-  private NinjsReader(LongConsumer reserve) {
-    this.reserve = reserve;
-  }
+  private NinjsReader() {}
 
+  /// For a platform thread, on which its cost can be measured.
+  ///
   /// @param reserve is told how many bytes the HTML takes so far, and may throw
-  /// @throws HttpProblem 400, which names the cause
+  /// @throws HttpProblem 400, which names the cause, or 413
   public static Read read(JsonNode item, LongConsumer reserve) {
-    return new NinjsReader(reserve).readItem(item);
+    return new NinjsReader().readItem(item, new ReadingCost(reserve));
   }
 
-  private Read readItem(JsonNode item) {
+  /// The access list of a document that has been read before. It reads no text.
+  public static Optional<AccessList> accessOf(JsonNode item) {
+    var reader = new NinjsReader();
+    item.path("descriptions").forEach(reader::readDescription);
+    return reader.access;
+  }
+
+  private Read readItem(JsonNode item, ReadingCost cost) {
     check(item.isObject(), "A story is one JSON object, in ninjs 3.1.");
     item.forEachEntry((name, value) -> {
       if (!value.isNull()) {
         readProperty(name, value);
       }
     });
-    FormattedText body = body();
+    var texts = new NinjsTexts(NinjsWriter.mayHaveWritten(item), cost, this::drop);
+    set("headline", texts.headlineIn(objectsIn("headlines", item.path("headlines"))));
+    FormattedText body = texts.bodyIn(objectsIn("bodies", item.path("bodies")));
     check(
         !body.text().isEmpty() || !fields.isEmpty(),
         "This has none of the properties of ninjs 3.1 that a story can hold, such as bodies.");
@@ -83,79 +99,37 @@ public final class NinjsReader {
   }
 
   private void readProperty(String name, JsonNode value) {
-    check(
-        !OF_EARLIER_NINJS.contains(name),
-        "\"" + name + "\" is of ninjs 1 or 2. Convert the story to ninjs 3.1.");
+    checkIsOfThisNinjs(name);
     switch (name) {
-      case "standard" -> {}
+      case "standard" ->
+          check(
+              !value.path("version").asString("").matches("[12](\\..*)?")
+                  || !value.path("name").asString("ninjs").equalsIgnoreCase("ninjs"),
+              "Its standard says that this is ninjs 1 or 2. Convert the story to ninjs 3.1.");
+      case "headlines", "bodies" -> {}
       case "type" -> dropUnless(value.asString("").equals("text"), name);
       case "urgency" -> {
         check(value.isInt(), "The urgency is a number from 1 to 9.");
         set(name, value.asString());
       }
-      case "headlines" -> readHeadlines(objectsIn(name, value));
-      case "bodies" -> readBodies(objectsIn(name, value));
       case "subjects" -> objectsIn(name, value).forEach(this::readSubject);
       case "descriptions" -> objectsIn(name, value).forEach(this::readDescription);
       default ->
           NinjsNames.STRINGS.stream()
               .filter(it -> it.name().equals(name))
               .findAny()
-              .ifPresentOrElse(it -> set(it.field(), stringIn(name, value)), () -> drop(name));
+              .ifPresentOrElse(
+                  it -> set(it.field(), stringIn(name, value)), () -> dropUnknown(name));
     }
   }
 
-  private void readHeadlines(List<JsonNode> headlines) {
-    headlines.stream()
-        .filter(it -> roleOf(it).equals("main"))
-        .findFirst()
-        .or(() -> headlines.stream().findFirst())
-        .ifPresent(main -> {
-          String value = stringIn("a headline's value", main.path("value"));
-          set("headline", isHtml(main) ? HtmlReader.wordsOf(value, reserve, this::drop) : value);
-        });
-    dropUnless(headlines.size() <= 1, "headlines but the main one");
-  }
-
-  /// The story's own role is `main`, or else none, or else the only one. Another may be a summary.
-  private void readBodies(List<JsonNode> bodies) {
-    List<String> roles = bodies.stream().map(NinjsReader::roleOf).distinct().toList();
-    String own = roles.contains("main") ? "main" : roles.size() == 1 ? roles.getFirst() : "";
-    check(
-        roles.isEmpty() || roles.contains(own),
-        "The bodies have several roles. Give the story's own the role main.");
-    for (JsonNode body : bodies) {
-      if (roleOf(body).equals(own)) {
-        readBody(body);
-      } else {
-        drop("a body with " + (roleOf(body).isEmpty() ? "no role" : "the role " + roleOf(body)));
-      }
+  /// One that is only in other capitals or with other dashes could be an embargo.
+  private void dropUnknown(String name) {
+    String letters = name.replaceAll("[-_]", "");
+    for (String known : List.of("embargoedUntil", "pubStatus", "bodies")) {
+      check(!known.equalsIgnoreCase(letters), "In ninjs 3.1, \"" + name + "\" is " + known + ".");
     }
-  }
-
-  private static String roleOf(JsonNode text) {
-    return text.path("role").asString("");
-  }
-
-  private void readBody(JsonNode body) {
-    String value = stringIn("a body's value", body.path("value"));
-    if (isHtml(body) && html == null) {
-      html = value;
-    } else if (typeOf(body).equals("text/plain") && plain == null) {
-      plain = value;
-    } else {
-      drop("a body of the type " + typeOf(body));
-    }
-  }
-
-  private FormattedText body() {
-    if (html != null) {
-      return HtmlReader.read(html, plain, reserve, this::drop);
-    }
-    check(
-        plain != null || dropped.stream().noneMatch(it -> it.startsWith("a body ")),
-        "None of the bodies has the contentType text/plain or text/html.");
-    return new FormattedText(plain == null ? "" : plain, List.of());
+    drop(name);
   }
 
   private void readSubject(JsonNode subject) {
@@ -225,28 +199,31 @@ public final class NinjsReader {
     }
   }
 
-  private static boolean isHtml(JsonNode text) {
-    return typeOf(text).matches("text/html|application/xhtml\\+xml");
-  }
-
-  /// Without its parameters.
-  private static String typeOf(JsonNode text) {
-    String type = text.path("contentType").asString("text/plain");
-    return type.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
+  static void checkIsOfThisNinjs(String name) {
+    check(
+        !OF_EARLIER_NINJS.contains(name),
+        "\"" + name + "\" is of ninjs 1 or 2. Convert the story to ninjs 3.1.");
   }
 
   private static List<JsonNode> objectsIn(String name, JsonNode list) {
     check(
-        list.isArray() && list.valueStream().allMatch(JsonNode::isObject),
+        list.isMissingNode()
+            || list.isNull()
+            || (list.isArray() && list.valueStream().allMatch(JsonNode::isObject)),
         name + " is a list of objects.");
     return list.valueStream().toList();
   }
 
-  private static String stringIn(String name, JsonNode value) {
+  /// With a line feed for each kind of line break.
+  static String stringIn(String name, JsonNode value) {
+    return writtenIn(name, value).replace("\r\n", "\n").replace('\r', '\n');
+  }
+
+  static String writtenIn(String name, JsonNode value) {
     check(
         value.isString() && Unicode.isWellFormed(value.stringValue()),
         name + " is a string of whole characters.");
-    return value.stringValue().replace("\r\n", "\n").replace('\r', '\n');
+    return value.stringValue();
   }
 
   private void set(String field, String value) {
@@ -262,6 +239,9 @@ public final class NinjsReader {
   }
 
   private void drop(String part) {
+    if (dropped.contains(part)) {
+      return;
+    }
     String name =
         part.codePoints()
             .limit(MAX_DROPPED)
@@ -270,7 +250,7 @@ public final class NinjsReader {
     dropped.add(dropped.size() < MAX_DROPPED ? name : "…and more");
   }
 
-  private static void check(boolean isSo, String rule) {
+  static void check(boolean isSo, String rule) {
     if (!isSo) {
       throw HttpProblem.badRequest(rule);
     }

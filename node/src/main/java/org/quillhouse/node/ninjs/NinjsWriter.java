@@ -4,20 +4,34 @@ import java.util.Map;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.StoryState;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// Writes a [WholeStory] as ninjs 3.1, which [NinjsReader] reads back whole.
 public final class NinjsWriter {
+  private static final JsonNode STANDARD =
+      Json.MAPPER
+          .createObjectNode()
+          .put("name", "ninjs")
+          .put("version", "3.1")
+          .put("schema", "http://www.iptc.org/std/ninjs/ninjs-schema_3.1.json");
+
   private NinjsWriter() {}
+
+  /// Whether it has all the marks of what [#write] gives for a story with a body.
+  static boolean mayHaveWritten(JsonNode item) {
+    return item.path("standard").equals(STANDARD)
+        && item.has("uri")
+        && item.has("type")
+        && item.path("bodies").size() == 2
+        && item.path("bodies").valueStream().allMatch(it -> it.size() == 2);
+  }
 
   /// @param html that of its body
   public static ObjectNode write(WholeStory story, String html) {
     Map<String, String> fields = story.fields();
     ObjectNode item = Json.MAPPER.createObjectNode();
-    item.putObject("standard")
-        .put("name", "ninjs")
-        .put("version", "3.1")
-        .put("schema", "http://www.iptc.org/std/ninjs/ninjs-schema_3.1.json");
+    item.set("standard", STANDARD);
     item.put("type", "text");
     NinjsNames.STRINGS.stream()
         .filter(it -> fields.containsKey(it.field()))

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.format.FormattedText;
 import org.quillhouse.text.format.Span;
 import org.quillhouse.text.format.Style;
@@ -30,6 +32,8 @@ final class StyledLines {
       this.spelled = spelled;
     }
   }
+
+  private static final Style[] STYLES = Style.values();
 
   private final StringBuilder text = new StringBuilder();
   private final List<Span> spans = new ArrayList<>();
@@ -82,15 +86,38 @@ final class StyledLines {
     write(words, styles);
   }
 
-  /// Whether the next character would touch a digit.
-  boolean endsWithDigit() {
-    return gap == Gap.NONE && length > 0 && Character.isDigit(last());
+  /// Stands for a tab in a table that is inside another's cell.
+  ///
+  /// @param followsWords whether this row has any yet
+  void addBar(boolean followsWords, Map<Style, String> with) {
+    gap = followsWords ? Gap.NONE : gap;
+    ask(Gap.SPACE, with);
+    add('|', with);
+    askForLabelsSpace(with);
+  }
+
+  /// Whether a digit that came next would join a figure. A point or a comma does not end one.
+  boolean endsInFigure() {
+    int end = text.length();
+    while (end > 0 && isInvisible(text.charAt(end - 1))) {
+      end--;
+    }
+    end -= end > 0 && ".,".indexOf(text.charAt(end - 1)) >= 0 ? 1 : 0;
+    return gap == Gap.NONE && end > 0 && Character.isDigit(text.codePointBefore(end));
+  }
+
+  private static boolean isInvisible(char character) {
+    return Character.getType(character) == Character.FORMAT;
   }
 
   FormattedText finish() {
     restyle(Map.of());
     spans.sort(Comparator.comparingInt(Span::from).thenComparing(Span::style));
     return new FormattedText(text.toString(), spans);
+  }
+
+  static HttpProblem tooLong() {
+    return new HttpProblem(413, "The text is too long: it may have at most 4,000,000 characters.");
   }
 
   private int last() {
@@ -106,7 +133,10 @@ final class StyledLines {
   }
 
   private void write(int character, Map<Style, String> with) {
-    if (!with.equals(styles)) {
+    if (length == Protocol.MAX_TRANSACTION_CHARACTERS) {
+      throw tooLong();
+    }
+    if (with != styles) {
       restyle(with);
     }
     text.appendCodePoint(character);
@@ -114,7 +144,7 @@ final class StyledLines {
   }
 
   private void restyle(Map<Style, String> next) {
-    for (Style style : Style.values()) {
+    for (Style style : STYLES) {
       String value = next.get(style);
       if (!Objects.equals(value, styles.get(style))) {
         close(open.remove(style));

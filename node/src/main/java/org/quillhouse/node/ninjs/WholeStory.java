@@ -15,4 +15,12 @@ public record WholeStory(
     FormattedText body,
     SortedMap<String, String> fields,
     StoryState state,
-    Optional<AccessList> access) {}
+    Optional<AccessList> access) {
+  /// A member of JSON and its objects.
+  private static final int BYTES_A_FIELD = 400;
+
+  /// About the memory that the fields take, also as a tree of JSON.
+  public long fieldsBytes() {
+    return fields.values().stream().mapToLong(it -> BYTES_A_FIELD + 2L * it.length()).sum();
+  }
+}

@@ -5,19 +5,32 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jsoup.Jsoup;
+import org.jsoup.nodes.Element;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.text.format.FormattedText;
 import org.quillhouse.text.format.Html;
 
 class HtmlReaderTest {
+  private static final String HTML = "text/html";
+  private static final String XHTML = "application/xhtml+xml";
+  private static final String PLAIN = "text/plain";
+  private static final ThreadMXBean THREADS =
+      ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
   private final Set<String> dropped = new TreeSet<>();
 
   @ParameterizedTest
@@ -35,7 +48,7 @@ class HtmlReaderTest {
           <table><tr><td rowspan=2>Ayr<td><p>1<br>2</p> <td>3<tr><td colspan=2>4</table> => <table><tr><td>Ayr</td><td>1 / 2</td><td>3</td></tr><tr><td></td><td>4</td><td></td></tr></table>
           <table><tr><td><td><p>12<tr><td><p>Oban<td></table> => <table><tr><td></td><td>12</td></tr><tr><td>Oban</td><td></td></tr></table>
           10<sup>6</sup> litres of CO<sub>2</sub>, 2<sup>n</sup> => <p>10⁶ litres of CO₂, 2^(n)</p>
-          the 21<sup>st</sup> m<sup>2</sup> => <p>the 21<sup>st</sup> m<sup>2</sup></p>
+          the 21<sup>st</sup> m<sup>2</sup> => <p>the 21<sup>st</sup> m²</p>
           $19<small>99</small> and <b>12</b>50 => <p>$19[?]99 and <strong>12</strong>50</p>
           <p>It rose 3<math><mfrac><mn>1</mn><mn>2</mn></mfrac></math> points. => <p>It rose 3 1/2 points.</p>
           <math><mfrac><mrow><mn>1</mn><mo>+</mo><mn>5</mn></mrow> <mn>2</mn></mfrac></math> => <p>(1+5)/2</p>
@@ -73,29 +86,103 @@ class HtmlReaderTest {
   void aPlainBodyWithEmptyLinesDoesNotRestartAListsNumbers() {
     String html = "<ol><li>A</li>\n<li>B</li></ol>";
 
-    assertThat(Html.of(HtmlReader.read(html, "A\n\nB", _ -> {}, dropped::add))).isEqualTo(html);
+    assertThat(Html.of(read(HTML, html, PLAIN, "A\n\nB"))).isEqualTo(html);
     assertThat(dropped).isEmpty();
   }
 
   @Test
   void aPlainBodyWithOtherWordsIsNamedAsDropped() {
-    assertThat(HtmlReader.read("<p>12", "13", _ -> {}, dropped::add).text()).isEqualTo("12");
+    assertThat(read(HTML, "<p>12", PLAIN, "13").text()).isEqualTo("12");
     assertThat(dropped).singleElement().asString().contains("the plain body");
   }
 
   @Test
-  void aPageOfManyElementsAsksForMemoryAsItIsParsed() {
+  void aPlainBodyThatHasRunAFootnoteIntoItsFigureIsNotTaken() {
+    assertThat(read(HTML, "<p>12.<sup>3</sup></p>", PLAIN, "12.3").text()).isEqualTo("12.³");
+  }
+
+  @Test
+  void anHtmlBodyWithNoWordsDoesNotEmptyAStory() {
+    assertThat(read(HTML, "", PLAIN, "Toll").text()).isEqualTo("Toll");
+    assertThatThrownBy(() -> read(HTML, "<p hidden>Toll", PLAIN, "Toll"))
+        .hasMessageContaining("shows no words");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          <p>A</p><iframe src="x"/><script src="x"/><video/><p>B</p> => <p>A</p><p>B</p>
+          <p>A<del/> B<sup/>1 <![CDATA[<C> & D]]>&nbsp;&#163;</p> => <p>A B1 &lt;C&gt; &amp; D\u00a0£</p>
+          <?xml version="1.0"?><!DOCTYPE html><html><head><title/><style><![CDATA[.a>b{display:none}]]></style></head><body><p class="a">A<b>1</b></p></body></html> => <p>A</p>
+          <h:p xmlns:h="http://www.w3.org/1999/xhtml">10<h:sup>6</h:sup></h:p> => <p>10⁶</p>
+          <p xmlns:m="http://www.w3.org/1998/Math/MathML"><m:math><m:msup><m:mn>10</m:mn><m:mn>6</m:mn></m:msup></m:math></p> => <p>10⁶</p>
+          <table><tr><td/><td>1</td></tr><tr><td>A</td><td/></tr></table> => <table><tr><td></td><td>1</td></tr><tr><td>A</td><td></td></tr></table>
+          """)
+  void xhtmlIsReadAsXml(String xhtml, String wanted) {
+    assertThat(Html.of(read(XHTML, xhtml)).replace("\n", "")).isEqualTo(wanted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<p>A<img src='x'>B</p>",
+        "<table><tr><td>1<td>2</tr></table>",
+        "<p>A <del>B</p>",
+        "<p>A",
+        "<p>A<!-- B</p>",
+        "<!DOCTYPE p [<!ENTITY toll '12'>]><p>&toll;</p>"
+      })
+  void xhtmlThatABrowserWouldNotShowIsRefused(String xhtml) {
+    assertThatThrownBy(() -> read(XHTML, xhtml)).hasMessageContaining("not well-formed");
+  }
+
+  static Stream<String> costlyPages() {
+    String attributes =
+        IntStream.range(0, 500).mapToObj(it -> " a" + it).collect(Collectors.joining());
+    String open =
+        Stream.of("b i u em strong font tt big small code s strike".split(" ", -1))
+            .map(it -> "<" + it + attributes + ">")
+            .collect(Collectors.joining());
+    return Stream.of(
+        "<p>" + open + "<p>x".repeat(40_000),
+        "<p>a".repeat(1_000_000),
+        "<!---->".repeat(2_000_000),
+        "<table><tr>" + "<td rowspan=0 colspan=1000>".repeat(3_900) + "<tr><td>x".repeat(9),
+        "<style>b:after{content:'" + "x".repeat(990) + "'}</style>" + "<b></b>".repeat(100_000),
+        "<style>" + "a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p{".repeat(8) + "color:red</style>x");
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("costlyPages")
+  void aPageAsksForAllTheMemoryThatItTakes(String html) {
+    long before = THREADS.getCurrentThreadAllocatedBytes();
+
     assertThatThrownBy(() ->
-            HtmlReader.read(
-                "<p>a".repeat(100_000),
-                null,
+            Bodies.read(
                 bytes -> {
-                  if (bytes > 1 << 20) {
+                  if (bytes > 8 << 20) {
                     throw new HttpProblem(413, "no room");
                   }
                 },
-                dropped::add))
-        .hasMessage("no room");
+                HTML,
+                html))
+        .isInstanceOfSatisfying(HttpProblem.class, it -> assertThat(it.status()).isEqualTo(413));
+
+    assertThat(THREADS.getCurrentThreadAllocatedBytes() - before).isLessThan(32 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sub", "s", "q", "ol><li", "table><tr><td", "figcaption", "bdo dir=rtl"})
+  void wordsAreNotReadAgainForEachElementAroundThem(String tag) {
+    String html = ("<" + tag + ">").repeat(500) + "-".repeat(3_000_000);
+    long before = THREADS.getCurrentThreadCpuTime();
+
+    assertThat(read(html).text()).hasSizeGreaterThanOrEqualTo(3_000_000);
+
+    assertThat(Duration.ofNanos(THREADS.getCurrentThreadCpuTime() - before))
+        .isLessThan(Duration.ofSeconds(3));
   }
 
   @Test
@@ -117,7 +204,8 @@ class HtmlReaderTest {
             " style=:;");
     for (int seed = 0; seed < 2_000; seed++) {
       var random = new Random(seed * 0x9E3779B97F4A7C15L);
-      var html = new StringBuilder();
+      // Cells with no table at all are refused.
+      var html = new StringBuilder("<table></table>");
       for (int part = random.nextInt(40); part > 0; part--) {
         String tag = tags.get(random.nextInt(tags.size()));
         switch (random.nextInt(4)) {
@@ -131,9 +219,12 @@ class HtmlReaderTest {
 
       String written = Html.of(read(html.toString()));
 
+      // A browser draws a table's captions above it, wherever they are written.
+      Element body = Jsoup.parse(html.toString()).body();
+      body.select("table").forEach(it -> it.insertChildren(0, it.select("> caption")));
       assertThat(written.replaceAll("[^Ж-Й]", ""))
           .as("seed %d: %s", seed, html)
-          .isEqualTo(Jsoup.parse(html.toString()).body().wholeText().replaceAll("[^Ж-Й]", ""));
+          .isEqualTo(body.wholeText().replaceAll("[^Ж-Й]", ""));
       assertThat(
               written.replaceAll(
                   "</?(p|h2|ul|ol|li|table|tr|td|strong|em|sup|a|a href=\"tel:1\")>", ""))
@@ -145,16 +236,22 @@ class HtmlReaderTest {
   @Test
   void aCharacterOfProseMakesAFewBytesOfGarbage() {
     String html = "<p>" + "not guilty ".repeat(300);
-    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     read(html);
 
-    long before = threads.getCurrentThreadAllocatedBytes();
+    long before = THREADS.getCurrentThreadAllocatedBytes();
     read(html);
 
-    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(25L * html.length());
+    assertThat(THREADS.getCurrentThreadAllocatedBytes() - before).isLessThan(25L * html.length());
   }
 
   private FormattedText read(String html) {
-    return HtmlReader.read(html, null, _ -> {}, dropped::add);
+    return read(HTML, html);
+  }
+
+  private FormattedText read(String type, String value, String... more) {
+    NinjsReader.Read read =
+        Bodies.read(Stream.concat(Stream.of(type, value), Stream.of(more)).toArray(String[]::new));
+    dropped.addAll(read.dropped());
+    return read.story().body();
   }
 }

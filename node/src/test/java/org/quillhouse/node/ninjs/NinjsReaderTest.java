@@ -67,6 +67,13 @@ class NinjsReaderTest {
           {'by':'Ana','bodies':[{'contentType':'application/nitf+xml','value':'<p/>'}]} => text/plain or text/html
           {'bodies':[{'role':'summary','value':'Short'},{'role':'main','contentType':'application/nitf+xml','value':'<p/>'}]} => text/plain or text/html
           {'bodies':[{'role':'summary','value':'Short'},{'role':'full','value':'Whole'}]} => the role main
+          {'bodies':[{'role':'summary','contentType':'text/html','value':'Short'},{'role':'full','value':'Whole'}]} => the role main
+          {'bodies':[{'contenttype':'text/html','value':'<p>Toll'}]} => ninjs 1 or 2
+          {'headlines':[{'contenttype':'text/html','value':'<b>Toll</b>'}]} => ninjs 1 or 2
+          {'standard':{'name':'ninjs','version':'2.1'},'by':'Ana'} => ninjs 1 or 2
+          {'bodies':[{'content-type':'text/html','value':'<p>Toll'}]} => is its contentType
+          {'bodies':[{'role':'xhtml','value':'<p>Toll'}]} => needs a contentType
+          {'by':'Ana','embargoed_until':'2099-01-01T00:00:00Z'} => is embargoedUntil
           {'bodies':'Toll'} => a list of objects
           {'versionCreated':'yesterday'} => times such as
           {'pubStatus':'killed'} => usable, withheld or canceled
@@ -80,7 +87,8 @@ class NinjsReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"'role':'main','contentType':'text/html'", "'role':'main'", "'x':1"})
+  @ValueSource(
+      strings = {"'role':'main','contentType':'text/html'", "'role':'main'", "'wordCount':1"})
   void aSummaryIsNeverTakenForTheStory(String ofStory) {
     NinjsReader.Read read =
         read(
@@ -91,6 +99,18 @@ class NinjsReaderTest {
 
     assertThat(read.story().body().text()).isEqualTo("Whole");
     assertThat(read.dropped()).containsExactly("a body with the role summary");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'role':'text','value':'Whole'},{'role':'xhtml','contentType':'text/html','value':'<p>Whole'}",
+        "{'role':'nitf','contentType':'text/vnd.IPTC.NITF','value':'<nitf/>'},{'role':'text','value':'Whole'}",
+        "{'role':'summary','value':'Short'},{'role':'html5','contentType':'text/html','value':'Whole'}",
+        "{'role':'print','value':'Whole'},{'role':'web','contentType':'text/html','value':'<p>Whole'}"
+      })
+  void bodiesWhoseRolesOnlyTellTheirFormatsApartAreOneStory(String bodies) {
+    assertThat(read(json("{'bodies':[" + bodies + "]}")).story().body().text()).isEqualTo("Whole");
   }
 
   @Test

@@ -60,6 +60,28 @@ class StoryImportTest {
   }
 
   @Test
+  void anExportedTableOfTwoMillionCharactersTakesLittleMemoryToImport() {
+    var story = new Replica();
+    story.insert(ANA, 0, "Ward 12\t997\t89\t13\t7\t3\n".repeat(90_000), 1_000);
+    for (Style style : List.of(Style.ROW, Style.ITALIC)) {
+      var whole = new Restyle(0, story.length(), style, Style.ON);
+      story.setField(
+          ANA,
+          Mark.FIELD,
+          PlanBuilder.markFor(whole, story::idAt, story.length()).spelled(),
+          2_000);
+    }
+
+    NinjsReader.Read read =
+        NinjsReader.read(
+            Json.MAPPER.readTree(export(story.history())),
+            bytes -> assertThat(bytes).isLessThan(100 << 20));
+
+    assertThat(read.story().body().text()).isEqualTo(story.text());
+    assertThat(read.story().body().spans()).hasSize(90_001);
+  }
+
+  @Test
   void theSameRequestChangesNothingEvenAfterAnEditAndAnotherGets412() {
     assertThat(desk.land(importOf(TOLL), Calls.DIRECT).changed()).isTrue();
     assertThat(export(desk.read())).contains("\"versionCreated\":\"2019-05-01T06:00:00Z\"");
@@ -177,7 +199,7 @@ class StoryImportTest {
     List<String> pieces =
         List.of(
             "Toll", "10", "6", " ", "  ", "\n", "\n", "\n\n", "\t", "😀", "<b>", "&amp;", "\u00a0",
-            "é", "\u0001");
+            "é", "\u0001", "\r", "\r\n", "\0", "\f");
     var story = new Replica();
     for (int piece = 1 + random.nextInt(40); piece > 0; piece--) {
       story.insert(

@@ -1,0 +1,60 @@
+package org.quillhouse.node.ninjs;
+
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// Reads CSS's lengths and colours, which are in lower case.
+final class CssValues {
+  static final String TRANSPARENT = "transparent";
+  static final String WHITE = "#ffffff";
+  static final String BLACK = "#000000";
+
+  private static final Pattern LENGTH = Pattern.compile("([-+]?(?:\\d*\\.)?\\d++)([a-z%]*+)");
+  private static final Map<String, Double> PIXELS =
+      Map.of(
+          "", 1.0, "px", 1.0, "pt", 4 / 3.0, "pc", 16.0, "in", 96.0, "cm", 37.8, "mm", 3.78, "rem",
+          16.0);
+  private static final Map<String, Double> EMS = Map.of("em", 1.0, "%", 0.01, "ex", 0.5, "ch", 0.5);
+
+  private static final Pattern RGB =
+      Pattern.compile("rgba?\\( *(\\d{1,3})[, ]+(\\d{1,3})[, ]+(\\d{1,3})(?:[, /]+1)? *\\)");
+  private static final Pattern CLEAR =
+      Pattern.compile(
+          "none|(rgb|hsl)a?\\(([^,]*+,){3} *0*\\.?0+%? *\\)|.*/ *0%? *\\)|#(.{3}0|.{6}00)");
+  private static final Map<String, String> NAMED =
+      Map.of("white", WHITE, "window", WHITE, "black", BLACK, "windowtext", BLACK);
+
+  private CssValues() {}
+
+  /// NaN if it is no plain length.
+  ///
+  /// @param em the size of the font
+  static double pixels(String value, double em) {
+    if (value.isEmpty()) {
+      return Double.NaN;
+    }
+    Matcher length = LENGTH.matcher(value);
+    return length.matches()
+        ? Double.parseDouble(length.group(1))
+            * PIXELS.getOrDefault(
+                length.group(2), em * EMS.getOrDefault(length.group(2), Double.NaN))
+        : Double.NaN;
+  }
+
+  /// One spelling for the usual ways to write a colour.
+  static String colour(String value) {
+    Matcher rgb = RGB.matcher(value);
+    if (rgb.matches()) {
+      var hex = new StringBuilder("#");
+      for (int part = 1; part <= 3; part++) {
+        hex.append(HexFormat.of().toHexDigits((byte) Integer.parseInt(rgb.group(part))));
+      }
+      return hex.toString();
+    } else if (value.length() == 4 && value.startsWith("#")) {
+      return value.replaceAll("[^#]", "$0$0");
+    }
+    return CLEAR.matcher(value).matches() ? TRANSPARENT : NAMED.getOrDefault(value, value);
+  }
+}

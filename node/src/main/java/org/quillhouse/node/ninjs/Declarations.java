@@ -1,0 +1,128 @@
+package org.quillhouse.node.ninjs;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// What one rule or one `style` says of the properties that can change the meaning of words.
+/// Shorthands are taken apart, and all values but `content` are in lower case.
+final class Declarations {
+  private static final Set<String> PROPERTIES =
+      Set.of(
+          """
+          display visibility content-visibility opacity color background-color background-image \
+          overflow width height max-width max-height clip clip-path text-indent position top \
+          bottom left right float transform translate scale margin-left margin-right padding-left \
+          padding-right vertical-align font-size font-family font-weight font-style \
+          font-variant-position font-feature-settings text-decoration-line white-space \
+          list-style-type caption-side content quotes direction unicode-bidi mso-list mso-element\
+          """
+              .split(" ", -1));
+
+  private static final Map<String, String> OTHER_NAMES =
+      Map.of(
+          "text-decoration", "text-decoration-line",
+          "white-space-collapse", "white-space",
+          "font-variant", "font-variant-position",
+          "overflow-x", "overflow",
+          "overflow-y", "overflow",
+          "margin-inline-start", "margin-left",
+          "margin-inline-end", "margin-right",
+          "padding-inline-start", "padding-left",
+          "padding-inline-end", "padding-right");
+
+  /// No real value of those properties is longer, but for a picture's address.
+  static final int MAX_VALUE_LENGTH = 1_000;
+
+  private static final Pattern IMPORTANT = Pattern.compile("(?i)!\\s*+important$");
+
+  /// A browser passes over any other, and so keeps the one before it.
+  private static final Pattern DISPLAY =
+      Pattern.compile(
+          "none|contents|(-webkit-|inline|block|flex|grid|flow|table|list-item|ruby|math|var\\().*"
+              + "|inherit|initial|unset|revert");
+
+  private static final Pattern FONT =
+      Pattern.compile(
+          "(?<![\\w.-])([\\d.]++(?:[a-z]++|%)|0|[a-z-]*(?:small|large)[a-z]*|medium)"
+              + "(?:\\s*/\\s*\\S+)?\\s+(.+)");
+
+  final Map<String, String> normal = new HashMap<>();
+  final Map<String, String> important = new HashMap<>();
+
+  boolean isEmpty() {
+    return normal.isEmpty() && important.isEmpty();
+  }
+
+  /// @param declaration such as `color: red !important`
+  void add(String declaration) {
+    int colon = declaration.indexOf(':');
+    if (colon < 0) {
+      return;
+    }
+    String name = plain(declaration.substring(0, colon));
+    Matcher mark = IMPORTANT.matcher(declaration);
+    boolean isImportant = mark.find(colon);
+    int end = isImportant ? mark.start() : declaration.length();
+    if (name.equals("content")) {
+      (isImportant ? important : normal).put(name, declaration.substring(colon + 1, end).strip());
+    } else {
+      String value = declaration.substring(colon + 1, Math.min(end, colon + MAX_VALUE_LENGTH));
+      set(OTHER_NAMES.getOrDefault(name, name), plain(value), isImportant ? important : normal);
+    }
+  }
+
+  private static void set(String name, String value, Map<String, String> into) {
+    switch (value.isEmpty() ? "" : name) {
+      case "font" -> setFont(value, into);
+      case "background" -> {
+        boolean isOneColour =
+            CssSyntax.split(value, " ,").size() == 1 && !value.matches("(url|.*gradient)\\(.*");
+        into.put("background-color", isOneColour ? value : "transparent");
+        into.put("background-image", isOneColour ? "none" : value);
+      }
+      case "list-style" ->
+          into.put(
+              "list-style-type",
+              CssSyntax.split(value, " ").stream()
+                  .filter(it -> !it.matches("inside|outside|url\\(.*"))
+                  .reduce((one, other) -> one.equals("none") ? other : one)
+                  .orElse("disc"));
+      case "margin", "padding" -> {
+        List<String> sides = CssSyntax.split(value, " ");
+        String right = sides.size() > 1 ? sides.get(1) : value;
+        into.put(name + "-right", right);
+        into.put(name + "-left", sides.size() > 3 ? sides.get(3) : right);
+      }
+      case "display" -> {
+        if (DISPLAY.matcher(value).matches()) {
+          into.put(name, value);
+        }
+      }
+      default -> {
+        if (!value.isEmpty() && (PROPERTIES.contains(name) || name.startsWith("--"))) {
+          into.put(name, value);
+        }
+      }
+    }
+  }
+
+  private static void setFont(String value, Map<String, String> into) {
+    Matcher font = FONT.matcher(value);
+    if (font.find()) {
+      String before = value.substring(0, font.start());
+      into.put("font-size", font.group(1));
+      into.put("font-family", font.group(2));
+      into.put("font-weight", before.matches(".*(bold|[6-9]00).*") ? "bold" : "normal");
+      into.put("font-style", before.matches(".*(italic|oblique).*") ? "italic" : "normal");
+    }
+  }
+
+  private static String plain(String css) {
+    return CssSyntax.unescaped(css).strip().toLowerCase(Locale.ROOT).replace('\n', ' ');
+  }
+}

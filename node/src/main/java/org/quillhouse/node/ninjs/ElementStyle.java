@@ -1,0 +1,102 @@
+package org.quillhouse.node.ninjs;
+
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/// The values that the cascade gives one element, and what they do to the element as a whole.
+///
+/// @param outer that of the nearest element around it that has any, for its variables
+record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
+  static final ElementStyle NONE = new ElementStyle(Map.of(), null);
+
+  private static final int MAX_VARIABLES = 8;
+  private static final int OFF_THE_SCREEN_PIXELS = -999;
+  private static final Pattern CLIPS_ALL =
+      Pattern.compile("rect\\(([01](px)?[, ]*){4}\\)|inset\\((50|100)%\\)|circle\\(0(px)?\\)");
+
+  ElementStyle inner(Map<String, String> own) {
+    return own.isEmpty() && values.isEmpty()
+        ? this
+        : new ElementStyle(own, values.isEmpty() ? outer : this);
+  }
+
+  boolean isEmpty() {
+    return values.isEmpty();
+  }
+
+  /// Empty if it has none, or takes its parent's.
+  String get(String property) {
+    String value = values.getOrDefault(property, "");
+    for (int left = MAX_VARIABLES; left > 0 && isWholeVariable(value); left--) {
+      String inside = value.substring("var(".length(), value.length() - 1);
+      int comma = CssSyntax.find(inside, 0, ",");
+      value = variable(inside.substring(0, comma).strip());
+      value =
+          value.isEmpty() && comma < inside.length() ? inside.substring(comma + 1).strip() : value;
+    }
+    return value.equals("inherit") || value.equals("unset") ? "" : value;
+  }
+
+  /// NaN if it has no plain length.
+  double pixels(String property) {
+    return CssValues.pixels(get(property), 16);
+  }
+
+  boolean isOutOfFlow() {
+    return get("position").equals("absolute") || get("position").equals("fixed");
+  }
+
+  /// Whether nothing inside it can be seen, though it may take room.
+  ///
+  /// @param hasSize whether a width and a height apply to it, as they do not to a `span`
+  boolean conceals(boolean hasSize) {
+    if (isEmpty()) {
+      return false;
+    }
+    boolean isSized = hasSize || isOutOfFlow() || !get("float").isEmpty();
+    boolean isMoved = isOutOfFlow() || get("position").equals("relative");
+    return pixels("opacity") == 0
+        || (isMoved && any("left top", OFF_THE_SCREEN_PIXELS))
+        || (isOutOfFlow() && CLIPS_ALL.matcher(get("clip")).matches())
+        || CLIPS_ALL.matcher(get("clip-path")).matches()
+        || (isSized
+            && (get("content-visibility").equals("hidden")
+                || any("text-indent margin-left", OFF_THE_SCREEN_PIXELS)
+                || get("scale").equals("0")
+                || get("transform").matches(".*scale[xy]?\\(0\\).*")
+                || (get("overflow").matches("(hidden|clip).*")
+                    && any("width height max-width max-height", 1))));
+  }
+
+  /// Whether it keeps the words on its two sides apart.
+  boolean hasRoomBeside() {
+    return !isEmpty()
+        && List.of("margin-left", "margin-right", "padding-left", "padding-right").stream()
+            .anyMatch(it -> Math.abs(pixels(it)) > 1);
+  }
+
+  private boolean any(String properties, int atMostPixels) {
+    for (String property : properties.split(" ", -1)) {
+      if (pixels(property) <= atMostPixels && !get(property).matches(".*[1-9].*%")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isWholeVariable(String value) {
+    return value.startsWith("var(") && value.endsWith(")");
+  }
+
+  private String variable(String name) {
+    for (ElementStyle style = this; style != null; style = style.outer) {
+      String value = style.values.get(name);
+      if (value != null) {
+        return value;
+      }
+    }
+    return "";
+  }
+}

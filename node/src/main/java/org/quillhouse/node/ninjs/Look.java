@@ -1,0 +1,155 @@
+package org.quillhouse.node.ninjs;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jsoup.nodes.Element;
+
+/// How the words inside an element are drawn: all that it passes on to those inside it. Most
+/// elements change nothing, and share their parent's.
+///
+/// @param font its first choice, in lower case
+record Look(
+    Position position,
+    Ink ink,
+    boolean isBold,
+    boolean isItalic,
+    boolean isStruck,
+    Spaces spaces,
+    String font,
+    String listStyle) {
+  static final Look PLAIN =
+      new Look(Position.PLAIN, Ink.PLAIN, false, false, false, Spaces.COLLAPSED, "", "disc");
+
+  private static final Set<String> OF_THEIR_OWN =
+      Set.of(
+          "a b strong i em s strike del pre xmp listing plaintext font ol ul menu dir"
+              .split(" ", -1));
+  private static final Map<String, String> LIST_TYPES =
+      Map.of(
+          "1",
+          "decimal",
+          "a",
+          "lower-alpha",
+          "A",
+          "upper-alpha",
+          "i",
+          "lower-roman",
+          "I",
+          "upper-roman",
+          "disc",
+          "disc",
+          "circle",
+          "disc",
+          "square",
+          "disc");
+
+  enum Spaces {
+    COLLAPSED,
+    ONLY_LINES_KEPT,
+    KEPT
+  }
+
+  /// Whether words can be seen.
+  ///
+  /// @param background empty if it is a picture
+  record Ink(boolean isVisible, String colour, String background) {
+    static final Ink PLAIN = new Ink(true, CssValues.BLACK, CssValues.WHITE);
+
+    boolean blendsIn() {
+      return colour.equals(background)
+          || (colour.equals(CssValues.TRANSPARENT) && !background.isEmpty());
+    }
+
+    Ink inner(Element element, ElementStyle style) {
+      String visibility = style.get("visibility");
+      String own =
+          or(style.get("color"), lower(element.attr(element.nameIs("body") ? "text" : "color")));
+      own = own.isEmpty() && element.nameIs("a") && element.hasAttr("href") ? "linktext" : own;
+      String behind = or(style.get("background-color"), lower(element.attr("bgcolor")));
+      behind = CssValues.colour(behind.isEmpty() ? CssValues.TRANSPARENT : behind);
+      boolean hasPicture =
+          element.hasAttr("background") || !style.get("background-image").matches("none|initial|");
+      return new Ink(
+          visibility.isEmpty() ? isVisible : !visibility.matches("hidden|collapse"),
+          own.isEmpty() || own.equals("currentcolor") ? colour : CssValues.colour(own),
+          hasPicture ? "" : behind.matches("transparent|initial") ? background : behind);
+    }
+  }
+
+  /// Whether its words are there for a reader, whatever their colour.
+  boolean isShown() {
+    return ink.isVisible && position.size() > 1;
+  }
+
+  Look inner(Element element, ElementStyle style, Position at) {
+    String name = element.normalName();
+    if (style.isEmpty()
+        && !OF_THEIR_OWN.contains(name)
+        && !element.hasAttr("bgcolor")
+        && !element.hasAttr("background")
+        && !element.hasAttr("text")
+        && !element.hasAttr("type")) {
+      return at.equals(position)
+          ? this
+          : new Look(at, ink, isBold, isItalic, isStruck, spaces, font, listStyle);
+    }
+    String weight = style.get("font-weight");
+    String slant = style.get("font-style");
+    String family = or(style.get("font-family"), lower(element.attr("face")));
+    return new Look(
+        at,
+        style.isEmpty() && element.attributesSize() == 0 ? ink : ink.inner(element, style),
+        weight.isEmpty()
+            ? isBold || name.equals("b") || name.equals("strong")
+            : weight.startsWith("bold") || CssValues.pixels(weight, 0) >= 600,
+        slant.isEmpty()
+            ? isItalic || name.equals("i") || name.equals("em")
+            : slant.equals("italic") || slant.startsWith("oblique"),
+        isStruck || strikesOut(name) || style.get("text-decoration-line").contains("line-through"),
+        spacesIn(name, style.get("white-space")),
+        family.isEmpty() ? font : firstIn(family),
+        or(style.get("list-style-type"), listStyleOf(element)));
+  }
+
+  private static boolean strikesOut(String name) {
+    return name.equals("s") || name.equals("strike") || name.equals("del");
+  }
+
+  private Spaces spacesIn(String name, String declared) {
+    return switch (declared) {
+      case "pre", "pre-wrap", "break-spaces", "preserve" -> Spaces.KEPT;
+      case "pre-line", "preserve-breaks" -> Spaces.ONLY_LINES_KEPT;
+      case "normal", "nowrap", "collapse", "initial" -> Spaces.COLLAPSED;
+      default ->
+          switch (name) {
+            case "pre", "xmp", "listing", "plaintext" -> Spaces.KEPT;
+            default -> spaces;
+          };
+    };
+  }
+
+  private String listStyleOf(Element element) {
+    return switch (element.normalName()) {
+      case "ol" -> LIST_TYPES.getOrDefault(element.attr("type"), "decimal");
+      case "ul", "menu", "dir" -> LIST_TYPES.getOrDefault(element.attr("type"), "disc");
+      case "li" -> LIST_TYPES.getOrDefault(element.attr("type"), listStyle);
+      default -> listStyle;
+    };
+  }
+
+  private static String firstIn(String families) {
+    String first = families.substring(0, CssSyntax.find(families, 0, ","));
+    return first.replace("\"", "").replace("'", "").strip();
+  }
+
+  private static String or(String value, String otherwise) {
+    return value.isEmpty() ? otherwise : value;
+  }
+
+  private static String lower(String attribute) {
+    return attribute.length() > Declarations.MAX_VALUE_LENGTH
+        ? ""
+        : attribute.strip().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,260 @@
+package org.quillhouse.node.ninjs;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jsoup.nodes.Element;
+import org.jsoup.select.Evaluator;
+import org.quillhouse.node.http.HttpProblem;
+
+/// The cascade of a page's own style sheets and `style` attributes, on a desk's screen. Word, Excel
+/// and Google Docs all strike out, raise and hide by class. A rule that could do so, and of which
+/// it cannot be worked out whether it applies, refuses the page.
+final class StyleSheets {
+  static final String NOT_APPLIED =
+      "style sheets that are not in the HTML, so whatever their classes struck out, raised or hid is plain";
+
+  private static final int SCREEN_PIXELS = 1_280;
+  private static final int MAX_DEPTH = 8;
+  private static final Pattern CLASS = Pattern.compile("\\.([\\w-]++)");
+  private static final Pattern WIDTH =
+      Pattern.compile("\\( *(min|max)-(?:device-)?width *:(.*)\\)");
+  private static final Pattern CHANGES_MEANING =
+      Pattern.compile(
+          "display=none|visibility=(hidden|collapse)|opacity=0|font-size=0[a-z]*|content=.*[\\p{L}\\d−-].*"
+              + "|.*line-through.*|(vertical-align|font-variant-position)=(super|sub)");
+
+  private enum Applies {
+    NO,
+    UNKNOWN,
+    YES
+  }
+
+  /// What the rules around a rule say of it.
+  private record Within(List<String> selectors, boolean isCertain, boolean isInLayer, int depth) {
+    Within inner(List<String> selectors, boolean isCertain, boolean isInLayer) {
+      return new Within(
+          selectors, this.isCertain && isCertain, this.isInLayer || isInLayer, depth + 1);
+    }
+  }
+
+  private record Rule(
+      String written, CssSelector selector, Declarations declared, Within within, int order) {}
+
+  private static final Comparator<Rule> WEAKEST_FIRST =
+      Comparator.comparing((Rule it) -> !it.within.isInLayer)
+          .thenComparingInt(it -> it.selector.specificity())
+          .thenComparingInt(Rule::order);
+
+  private final Element root;
+  private final ReadingCost cost;
+  private final Consumer<String> drop;
+
+  /// By the part of an element that they style, and then by their selectors' keys.
+  private final Map<String, Map<String, List<Rule>>> rules = new HashMap<>();
+
+  private final Set<String> classes = new HashSet<>();
+  private final Map<String, Declarations> attributes = new HashMap<>();
+  private int order;
+
+  StyleSheets(Element page, ReadingCost cost, Consumer<String> drop) {
+    root = page;
+    this.cost = cost;
+    this.drop = drop;
+    for (Element sheet : page.getElementsByTag("style")) {
+      Applies applies = appliesOn(sheet.attr("media"));
+      if (applies != Applies.NO
+          && sheet.attr("type").matches("(?i)(text/css)?")
+          && sheet.closest("template, noscript") == null) {
+        String css = (sheet.data() + sheet.wholeOwnText()).replace("<!--", " ").replace("-->", " ");
+        read(
+            CssSyntax.withoutComments(css),
+            new Within(List.of(), applies == Applies.YES, false, 0));
+      }
+      cost.step();
+    }
+  }
+
+  /// Whether the sheets speak of one of its classes, and so are those that were meant for it.
+  boolean knowsClassOf(Element element) {
+    return !classes.isEmpty()
+        && element.classNames().stream().anyMatch(it -> classes.contains(lower(it)));
+  }
+
+  /// The values that win. The caller must not change them.
+  ///
+  /// @param part as in [CssSelector]
+  Map<String, String> of(Element element, String part) {
+    String style = part.isEmpty() ? element.attr("style") : "";
+    if (style.isEmpty() && !rules.containsKey(part)) {
+      return Map.of();
+    }
+    var all = new ArrayList<Declarations>(2);
+    matching(element, part).forEach(it -> all.add(it.declared));
+    if (!style.isEmpty()) {
+      all.add(attributes.computeIfAbsent(style, this::declaredIn));
+    }
+    if (all.size() <= 1 && (all.isEmpty() || all.getFirst().important.isEmpty())) {
+      return all.isEmpty() ? Map.of() : all.getFirst().normal;
+    }
+    var won = new HashMap<String, String>();
+    all.forEach(it -> won.putAll(it.normal));
+    all.forEach(it -> won.putAll(it.important));
+    return won;
+  }
+
+  private Declarations declaredIn(String style) {
+    var declared = new Declarations();
+    CssSyntax.forEachItem(
+        CssSyntax.withoutComments(style),
+        (declaration, _) -> {
+          cost.step();
+          declared.add(declaration);
+        });
+    return declared;
+  }
+
+  private List<Rule> matching(Element element, String part) {
+    Map<String, List<Rule>> byKey = rules.get(part);
+    if (byKey == null) {
+      return List.of();
+    }
+    var found = new ArrayList<Rule>(0);
+    addMatching(byKey, "*", element, found);
+    addMatching(byKey, element.normalName(), element, found);
+    if (element.hasAttr("id")) {
+      addMatching(byKey, "#" + lower(element.id()), element, found);
+    }
+    if (element.hasAttr("class")) {
+      element.classNames().forEach(it -> addMatching(byKey, "." + lower(it), element, found));
+    }
+    found.sort(WEAKEST_FIRST);
+    return found;
+  }
+
+  private void addMatching(
+      Map<String, List<Rule>> byKey, String key, Element element, List<Rule> found) {
+    for (Rule rule : byKey.getOrDefault(key, List.of())) {
+      cost.step();
+      Evaluator evaluator = rule.selector.evaluator();
+      if (evaluator != null && !evaluator.matches(root, element)) {
+        continue;
+      }
+      if (evaluator != null && rule.within.isCertain) {
+        found.add(rule);
+      } else if (changesMeaning(rule.declared) && element.hasText()) {
+        throw HttpProblem.badRequest(
+            "A rule of the HTML's style sheet may hide, strike out, raise or add words, and only a"
+                + " browser can tell which. Take out the rule for "
+                + rule.written.substring(0, Math.min(100, rule.written.length())));
+      }
+    }
+  }
+
+  private static boolean changesMeaning(Declarations declared) {
+    return List.of(declared.normal, declared.important).stream()
+        .flatMap(it -> it.entrySet().stream())
+        .anyMatch(it -> CHANGES_MEANING.matcher(it.getKey() + "=" + it.getValue()).matches());
+  }
+
+  private void read(String css, Within within) {
+    if (within.depth > MAX_DEPTH) {
+      throw HttpProblem.badRequest("The HTML's style sheet has rules nested over 8 deep.");
+    }
+    var declared = new Declarations();
+    int place = order++;
+    CssSyntax.forEachItem(
+        css,
+        (head, body) -> {
+          cost.step();
+          if (body == null && lower(head).startsWith("@import")) {
+            drop.accept(NOT_APPLIED);
+          } else if (body == null) {
+            declared.add(head);
+          } else if (head.startsWith("@")) {
+            readAtRule(lower(head), body, within);
+          } else {
+            CLASS.matcher(head).results().forEach(it -> classes.add(lower(it.group(1))));
+            read(body, within.inner(selectorsOf(head, within.selectors), true, false));
+          }
+        });
+    for (String written : declared.isEmpty() ? List.<String>of() : within.selectors) {
+      cost.step();
+      CssSelector.of(written)
+          .ifPresent(it ->
+              rules
+                  .computeIfAbsent(it.part(), _ -> new HashMap<>())
+                  .computeIfAbsent(it.key(), _ -> new ArrayList<>())
+                  .add(new Rule(written, it, declared, within, place)));
+    }
+  }
+
+  private List<String> selectorsOf(String head, List<String> outer) {
+    List<String> own = CssSyntax.split(head, ",");
+    var all = new ArrayList<String>();
+    for (String parent : outer) {
+      for (String each : own) {
+        cost.step();
+        // One that is cut is too long to be worked out anyway.
+        String one = each.substring(0, Math.min(each.length(), CssSelector.MAX_LENGTH + 1));
+        String around = parent.substring(0, Math.min(parent.length(), CssSelector.MAX_LENGTH + 1));
+        all.add(one.contains("&") ? one.replace("&", around) : around + " " + one);
+      }
+    }
+    return outer.isEmpty() ? own : all;
+  }
+
+  private void readAtRule(String head, String body, Within within) {
+    Applies applies =
+        head.startsWith("@media")
+            ? appliesOn(head.substring("@media".length()))
+            : head.startsWith("@layer")
+                ? Applies.YES
+                : head.matches("(?s)@(supports|container|scope).*") ? Applies.UNKNOWN : Applies.NO;
+    if (applies != Applies.NO) {
+      read(body, within.inner(within.selectors, applies == Applies.YES, head.startsWith("@layer")));
+    }
+  }
+
+  /// A list applies if any of its queries does, and a query if all its conditions do.
+  private static Applies appliesOn(String media) {
+    if (media.length() > Declarations.MAX_VALUE_LENGTH) {
+      return Applies.UNKNOWN;
+    }
+    return CssSyntax.split(lower(media), ",").stream()
+        .map(query ->
+            CssSyntax.split(query, " \t\n").stream()
+                .map(it -> query.startsWith("not") ? Applies.UNKNOWN : holds(it))
+                .min(Comparator.naturalOrder())
+                .orElse(Applies.YES))
+        .max(Comparator.naturalOrder())
+        .orElse(Applies.YES);
+  }
+
+  private static Applies holds(String condition) {
+    Matcher width = WIDTH.matcher(condition);
+    double pixels = width.matches() ? CssValues.pixels(width.group(2).strip(), 16) : Double.NaN;
+    if (!Double.isNaN(pixels)) {
+      boolean fits =
+          width.group(1).equals("min") ? pixels <= SCREEN_PIXELS : pixels >= SCREEN_PIXELS;
+      return fits ? Applies.YES : Applies.NO;
+    } else if (condition.matches("only|and|all|screen")) {
+      return Applies.YES;
+    }
+    return condition.matches("[a-z]+|\\( *prefers-.*(dark|reduce) *\\)")
+        ? Applies.NO
+        : Applies.UNKNOWN;
+  }
+
+  private static String lower(String name) {
+    return name.toLowerCase(Locale.ROOT);
+  }
+}
