@@ -1,6 +1,10 @@
 package org.quillhouse.node.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.format.FormattedText;
@@ -25,8 +29,18 @@ public final class StoryHtml {
         .map(it -> write(story, it, from, to, maxLength));
   }
 
-  static String whole(TextSnapshot story, long maxLength) {
-    return write(story, FormattedText.of(story), 0, Integer.MAX_VALUE, maxLength);
+  /// In UTF-8. It is measured first, so that nothing is made but the answer itself.
+  static byte[] whole(TextSnapshot story, long maxLength) {
+    FormattedText text = FormattedText.of(story);
+    long length = Html.lengthOf(text);
+    checkLength(length, maxLength);
+    var _ = story.reserving(text.sizeBytes() + length);
+    var bytes = new LongAdder();
+    Html.forEachSlice(text, it -> bytes.add(it.getBytes(UTF_8).length));
+    var _ = story.reserving(text.sizeBytes() + bytes.sum());
+    var utf8 = ByteBuffer.allocate(bytes.intValue());
+    Html.forEachSlice(text, it -> utf8.put(it.getBytes(UTF_8)));
+    return utf8.array();
   }
 
   static String write(TextSnapshot story, FormattedText text, int from, int to, long maxLength) {
@@ -35,14 +49,18 @@ public final class StoryHtml {
         from,
         to,
         length -> {
-          if (length > maxLength) {
-            throw new HttpProblem(
-                422,
-                "The HTML would be longer than the "
-                    + maxLength
-                    + " characters that this node can make.");
-          }
+          checkLength(length, maxLength);
           var _ = story.reserving(text.sizeBytes() + BYTES_A_UNIT * length);
         });
+  }
+
+  private static void checkLength(long length, long maxLength) {
+    if (length > maxLength) {
+      throw new HttpProblem(
+          422,
+          "The HTML would be longer than the "
+              + maxLength
+              + " characters that this node can make.");
+    }
   }
 }

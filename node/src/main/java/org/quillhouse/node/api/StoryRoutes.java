@@ -82,7 +82,7 @@ public final class StoryRoutes implements Feature {
   }
 
   private ApiResponse html(ApiRequest request) throws InterruptedException, CoreBusyException {
-    return saved(request, renderer.answers()::html);
+    return saved(request, story -> renderer.answers().html(request.user(), story));
   }
 
   private ApiResponse headline(ApiRequest request) throws InterruptedException, CoreBusyException {

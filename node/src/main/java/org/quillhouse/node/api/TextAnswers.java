@@ -9,6 +9,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.ApiResponse;
@@ -26,6 +28,8 @@ import org.quillhouse.text.history.TextPieces;
 public final class TextAnswers {
   /// A slow reader keeps a whole story in memory, so more would crowd out everybody else's work.
   private static final int MAX_LONG_READERS = 2;
+
+  private static final int SLICE_BYTES = 64 << 10;
 
   private final HeapBudget heapBudget;
 
@@ -51,8 +55,21 @@ public final class TextAnswers {
     return new Untagged(answer, TextHash.sha256(utf8), story.fieldChanges());
   }
 
-  ApiResponse html(TextSnapshot story) {
-    return ApiResponse.html(StoryHtml.whole(story, heapBudget.mostTextBytes()));
+  ApiResponse html(String user, TextSnapshot story) {
+    byte[] html = StoryHtml.whole(story, heapBudget.mostTextBytes());
+    if (html.length <= LongBody.MAX_WHOLE_BYTES) {
+      return ApiResponse.of(ApiResponse.HTML, html).inert();
+    }
+    Iterable<byte[]> slices =
+        () ->
+            IntStream.iterate(0, it -> it < html.length, it -> it + SLICE_BYTES)
+                .mapToObj(
+                    it -> Arrays.copyOfRange(html, it, Math.min(html.length, it + SLICE_BYTES)))
+                .iterator();
+    var body =
+        new LongBody(
+            html.length, slices, () -> tryHold(user, html.length, it -> it.tryGrowTo(html.length)));
+    return ApiResponse.of(ApiResponse.HTML, body).inert();
   }
 
   /// @param body that of `story`
@@ -83,15 +100,22 @@ public final class TextAnswers {
     return ApiResponse.of(type, whole.array());
   }
 
-  private synchronized Optional<Runnable> tryHold(String user, TextPieces text) {
+  private Optional<Runnable> tryHold(String user, TextPieces text) {
     long keptBytes = text.keptBytes();
+    return tryHold(
+        user,
+        keptBytes,
+        it -> it.tryKeep(text.frozenLogs(), keptBytes) && it.tryGrowTo(text.piecesBytes()));
+  }
+
+  private synchronized Optional<Runnable> tryHold(
+      String user, long keptBytes, Predicate<HeapLoan> tryBorrow) {
     long othersBytes = longReaders.values().stream().mapToLong(Long::longValue).sum();
     var loan = new HeapLoan(heapBudget);
     if (longReaders.size() == MAX_LONG_READERS
         || longReaders.containsKey(user)
         || othersBytes + keptBytes > heapBudget.mostSlowlyReadBytes()
-        || !loan.tryKeep(text.frozenLogs(), keptBytes)
-        || !loan.tryGrowTo(text.piecesBytes())) {
+        || !tryBorrow.test(loan)) {
       loan.close();
       return Optional.empty();
     }

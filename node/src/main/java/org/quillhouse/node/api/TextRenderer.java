@@ -3,12 +3,11 @@ package org.quillhouse.node.api;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.quillhouse.node.http.FairThreads;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
@@ -17,18 +16,26 @@ import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
+import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.TransactionAssembler;
 
 /// Builds a story's text from its edits, for HTTP reads. It uses threads that carry no keystrokes,
-/// and borrows from the node's heap budget. Stories of up to 1 MB have their own thread, so they
-/// never wait behind a long one.
+/// and borrows from the node's heap budget. Short reads have their own threads, so they never wait
+/// behind a long one, and users take turns on each.
 ///
-/// Any thread may call this, and it blocks. A reader may throw a [HttpProblem].
+/// Any thread may call this, and it blocks. A reader may throw a [HttpProblem], and may be run
+/// twice.
 public final class TextRenderer {
   private static final int SHORT_BYTES = 1 << 20;
+
+  private static final int MAX_SHORT_LOAN_BYTES = 8 * SHORT_BYTES;
+
+  private static final class LongReadException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   private sealed interface LocalCopy {
     long unchangedSinceMillis();
@@ -43,14 +50,24 @@ public final class TextRenderer {
   private final StoryReads reads;
   private final HeapBudget heapBudget;
   private final TextAnswers answers;
-  private final ExecutorService shortStories = thread("text-short");
-  private final ExecutorService longStories = thread("text-long");
+  private final FairThreads shortReads = new FairThreads("text-short", 2);
+  private final FairThreads longReads = new FairThreads("text-long", 1);
 
   public TextRenderer(CoreLoop core, StoryReads reads, HeapBudget heapBudget) {
+    this(core, reads, heapBudget, new TextAnswers(heapBudget));
+  }
+
+  private TextRenderer(
+      CoreLoop core, StoryReads reads, HeapBudget heapBudget, TextAnswers answers) {
     this.core = core;
     this.reads = reads;
     this.heapBudget = heapBudget;
-    answers = new TextAnswers(heapBudget);
+    this.answers = answers;
+  }
+
+  /// One whose reads never wait behind those of this one.
+  public TextRenderer withOwnThreads() {
+    return new TextRenderer(core, reads, heapBudget, answers);
   }
 
   /// For a reader to make its answer with.
@@ -63,7 +80,7 @@ public final class TextRenderer {
       throws InterruptedException, CoreBusyException {
     ReadResult<TextSnapshot> result = core.await(answer -> reads.readTextFor(user, story, answer));
     Optional<TextSnapshot> found = contentOf(result).filter(StoryExistence::exists);
-    return found.isEmpty() ? Optional.empty() : Optional.of(read(found.get(), reader));
+    return found.isEmpty() ? Optional.empty() : Optional.of(read(user, found.get(), reader));
   }
 
   /// The same, for a reader that needs the history too.
@@ -74,7 +91,7 @@ public final class TextRenderer {
     History history = contentOf(result).orElseGet(History::new);
     TextSnapshot text = TextSnapshot.of(history);
     return StoryExistence.exists(text)
-        ? Optional.of(read(text, it -> reader.apply(history, it)))
+        ? Optional.of(read(user, text, it -> reader.apply(history, it)))
         : Optional.empty();
   }
 
@@ -86,7 +103,7 @@ public final class TextRenderer {
     Instant unchangedSince = Instant.ofEpochMilli(copy.unchangedSinceMillis());
     Function<TextSnapshot, T> reader = text -> datedReader.apply(text, unchangedSince);
     return switch (copy) {
-      case InMemory(TextSnapshot text, _) -> Optional.of(read(text, reader));
+      case InMemory(TextSnapshot text, _) -> Optional.of(read(Quotas.NOBODY, text, reader));
       case Packed(var batches, _) -> unpack(contentOf(batches).orElse(List.of()), reader);
     };
   }
@@ -113,19 +130,19 @@ public final class TextRenderer {
     // Counted while they wait for their thread too, since no other read shares them.
     try (var packed = new HeapLoan(heapBudget)) {
       borrow(packed, batches.stream().mapToLong(batch -> batch.length).sum());
-      return Optional.of(run(bytes, loan -> reader.apply(build(batches, loan))));
+      return Optional.of(run(Quotas.NOBODY, bytes, loan -> reader.apply(build(batches, loan))));
     }
   }
 
-  private static TextSnapshot build(List<byte[]> batches, HeapLoan loan) {
+  private static TextSnapshot build(List<byte[]> batches, LongConsumer loan) {
     var history = new History();
     var assembler = new TransactionAssembler(history);
     for (byte[] batch : batches) {
-      borrow(loan, history.sizeBytes() + assembler.sizeBytes() + Batch.bytesToBuild(batch));
+      loan.accept(history.sizeBytes() + assembler.sizeBytes() + Batch.bytesToBuild(batch));
       history.applyPage(batch, Integer.MAX_VALUE, assembler);
     }
     long heldBytes = history.sizeBytes();
-    return TextSnapshot.of(history).borrowingFrom(bytes -> borrow(loan, heldBytes + bytes));
+    return TextSnapshot.of(history).borrowingFrom(bytes -> loan.accept(heldBytes + bytes));
   }
 
   /// Empty if there is no such story.
@@ -139,31 +156,38 @@ public final class TextRenderer {
   }
 
   /// The snapshot keeps its story's history alive, also while it waits for its thread.
-  private <T> T read(TextSnapshot story, Function<TextSnapshot, T> reader)
+  private <T> T read(String user, TextSnapshot story, Function<TextSnapshot, T> reader)
       throws InterruptedException {
     try (var kept = new HeapLoan(heapBudget)) {
       if (!kept.tryKeep(story.frozenLogs(), story.keptBytes())) {
         throw shortOfMemory();
       }
-      return run(
-          story.bytesToRead(),
-          loan -> reader.apply(story.borrowingFrom(bytes -> borrow(loan, bytes))));
+      return run(user, story.bytesToRead(), loan -> reader.apply(story.borrowingFrom(loan)));
     }
   }
 
-  private <T> T run(long bytes, Function<HeapLoan, T> work) throws InterruptedException {
-    try {
-      return (bytes <= SHORT_BYTES ? shortStories : longStories).submit(() -> withLoan(work)).get();
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof HttpProblem problem
-          ? problem
-          : new IllegalStateException("could not build a story's text", e);
+  /// A few stored bytes can make a long answer. So a read that began as a short one begins again
+  /// among the long ones when it asks for more, which it does before it makes that answer.
+  private <T> T run(String user, long bytes, Function<LongConsumer, T> work)
+      throws InterruptedException {
+    if (bytes <= SHORT_BYTES) {
+      try {
+        return shortReads.run(user, () -> withLoan(work, MAX_SHORT_LOAN_BYTES));
+      } catch (LongReadException _) {
+        // It is tried again below.
+      }
     }
+    return longReads.run(user, () -> withLoan(work, Long.MAX_VALUE));
   }
 
-  private <T> T withLoan(Function<HeapLoan, T> work) {
+  private <T> T withLoan(Function<LongConsumer, T> work, long maxBytes) {
     try (var loan = new HeapLoan(heapBudget)) {
-      return work.apply(loan);
+      return work.apply(bytes -> {
+        if (bytes > maxBytes) {
+          throw new LongReadException();
+        }
+        borrow(loan, bytes);
+      });
     }
   }
 
@@ -175,9 +199,5 @@ public final class TextRenderer {
 
   private static HttpProblem shortOfMemory() {
     return HttpProblem.notNow("This node is short of memory.");
-  }
-
-  private static ExecutorService thread(String name) {
-    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
   }
 }

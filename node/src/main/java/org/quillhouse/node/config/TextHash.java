@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /// The SHA-256 of a text's UTF-8, in lower-case hex, as sign-offs and commands show it.
@@ -20,8 +21,13 @@ public final class TextHash {
 
   /// Hashes the parts as one text. No part may end in half of a surrogate pair.
   public static String sha256(Stream<String> parts) {
+    return sha256OfParts(parts::forEachOrdered);
+  }
+
+  /// The same, for a text that is made part by part.
+  public static String sha256OfParts(Consumer<Consumer<String>> forEachPart) {
     MessageDigest hash = newHash();
-    parts.forEachOrdered(part -> update(hash, part));
+    forEachPart.accept(part -> update(hash, part));
     return HexFormat.of().formatHex(hash.digest());
   }
 

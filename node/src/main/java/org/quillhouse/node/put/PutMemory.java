@@ -21,6 +21,9 @@ final class PutMemory {
   /// A short string, and its place in the buffer where a parser keeps what it did not expect.
   private static final int BYTES_PER_TOKEN = 50;
 
+  /// Half of an empty object and its map, or of a member and its entry.
+  private static final int BYTES_PER_TREE_TOKEN = 64;
+
   private final LongConsumer loan;
   private final long inputBytes;
   private long orderBytes;
@@ -35,6 +38,17 @@ final class PutMemory {
 
   void reserveForParsing(long jsonTokens) {
     reserveMore(BYTES_PER_TOKEN * jsonTokens);
+  }
+
+  /// Covers a tree of JSON, which is kept beside all that is then read from it.
+  void reserveForTree(long jsonTokens) {
+    reserveForOrder(BYTES_PER_TREE_TOKEN * jsonTokens);
+  }
+
+  /// Covers what an import has made of its document.
+  void reserveForReading(long bytes) {
+    comparingBytes = bytes;
+    reserveMore(0);
   }
 
   /// Covers the order of the visible text.

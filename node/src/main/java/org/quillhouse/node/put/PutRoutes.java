@@ -23,6 +23,7 @@ import org.quillhouse.node.http.BodyLimits;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.Conditions;
 import org.quillhouse.node.http.EmbargoClock;
+import org.quillhouse.node.http.FairThreads;
 import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.MeterSink;
@@ -92,7 +93,9 @@ public final class PutRoutes implements Feature {
     loans = new MemoryLoans(heapBudget, heapBytes, () -> System.nanoTime() / 1_000_000);
     fieldRoutes = new FieldRoutes(ports, loans, embargoClock);
     // With threads of its own, so that no sign-off waits behind an export.
-    wholeStories = new WholeStoryRoutes(reads, new TextRenderer(core, reads, heapBudget));
+    wholeStories =
+        new WholeStoryRoutes(
+            reads, new TextRenderer(core, reads, heapBudget), new FairThreads("import", 2));
   }
 
   @Override
@@ -123,10 +126,10 @@ public final class PutRoutes implements Feature {
       throws InterruptedException, CoreBusyException {
     ApiResponse response =
         request.body().length > BodyLimits.SMALL_BYTES
-            ? writing(Section.BODY, WholeStoryRoutes::put).answer(request)
+            ? writing(Section.BODY, wholeStories::put).answer(request)
             : smallImports.serve(
                 request,
-                () -> answer(request, importerOf(request), Section.BODY, WholeStoryRoutes::put));
+                () -> answer(request, importerOf(request), Section.BODY, wholeStories::put));
     String story = request.name("story");
     InProcessConnection.inTurnOf(
         request.user(), ports.core(), () -> ports.reads().endLingering(story));

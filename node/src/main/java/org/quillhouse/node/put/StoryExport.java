@@ -1,6 +1,7 @@
 package org.quillhouse.node.put;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import org.quillhouse.node.ninjs.WholeStory;
@@ -27,14 +28,19 @@ final class StoryExport {
   /// @param text that of `history`
   static WholeStory of(String id, History history, TextSnapshot text, StoryAccess access) {
     SortedMap<String, String> fields = Embargoes.fieldsOf(text);
+    FormattedText body = FormattedText.of(text);
+    TextSnapshot beside = text.reserving(body.sizeBytes());
     // A snapshot's fields have only the start of a very long one.
-    Section.ofField("headline").ifPresent(it -> fields.put(it.fieldName(), text.text(it)));
-    Section.ofField("note").ifPresent(it -> fields.put(it.fieldName(), text.text(it)));
+    for (Section section : List.of(Section.HEADLINE, Section.NOTE)) {
+      String whole = beside.text(section);
+      fields.put(section.fieldName(), whole);
+      beside = beside.reserving(2L * whole.length());
+    }
     fields.values().removeIf(String::isEmpty);
     fields.putIfAbsent(SourceFields.URI, "urn:quillhouse:" + id);
     addTimes(history, fields);
     return new WholeStory(
-        FormattedText.of(text),
+        body,
         fields,
         StoryState.of(history),
         Optional.of(access.lists()).filter(it -> !it.isEmpty()).map(AccessList::commonTo));

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +25,16 @@ public final class Html {
   private static final Map<Style, String> TAGS =
       Map.of(Style.LINK, "a", Style.BOLD, "strong", Style.ITALIC, "em", Style.SUPERSCRIPT, "sup");
 
+  private static final int SLICE_UNITS = 16 << 10;
+
   private final FormattedText story;
   private final int from;
   private final int to;
 
   /// Null while it is only being measured.
-  private final @Nullable StringBuilder out;
+  private final @Nullable Consumer<String> out;
 
+  private final StringBuilder slice = new StringBuilder();
   private final Map<Style, Span> active = new EnumMap<>(Style.class);
   private final List<Span> open = new ArrayList<>();
   private int nextSpan;
@@ -39,8 +43,10 @@ public final class Html {
   private @Nullable Style lastStyle;
   private int lastEnd;
   private int placeInGroup;
+  private @Nullable Span lastLink;
+  private String lastLinkTag = "";
 
-  private Html(FormattedText story, int from, int to, @Nullable StringBuilder out) {
+  private Html(FormattedText story, int from, int to, @Nullable Consumer<String> out) {
     this.story = story;
     this.from = from;
     this.to = to;
@@ -59,13 +65,24 @@ public final class Html {
     long length = new Html(story, from, to, null).write();
     check.accept(length);
     var out = new StringBuilder(Math.toIntExact(length));
-    var _ = new Html(story, from, to, out).write();
+    var _ = new Html(story, from, to, out::append).write();
     return out.toString();
+  }
+
+  /// In UTF-16 units.
+  public static long lengthOf(FormattedText story) {
+    return new Html(story, 0, Integer.MAX_VALUE, null).write();
+  }
+
+  /// Gives all of it in short slices of whole characters, and keeps none.
+  public static void forEachSlice(FormattedText story, Consumer<String> action) {
+    var _ = new Html(story, 0, Integer.MAX_VALUE, action).write();
   }
 
   private long write() {
     Paragraph.forEachIn(story.text(), this::writeParagraph);
     closeGroup();
+    flushOver(0);
     return length;
   }
 
@@ -137,13 +154,21 @@ public final class Html {
     }
     closeTagsFrom(same);
     for (Span span : wanted.subList(same, wanted.size())) {
-      String address = span.style() == Style.LINK ? " href=\"" + quoted(span.value()) + "\"" : "";
-      append("<" + TAGS.get(span.style()) + address + ">");
+      append(span.style() == Style.LINK ? tagOf(span) : "<" + TAGS.get(span.style()) + ">");
       open.add(span);
     }
     List<Span> spans = story.spans();
     int nextStart = nextSpan < spans.size() ? spans.get(nextSpan).from() : Integer.MAX_VALUE;
     return wanted.stream().mapToInt(Span::to).reduce(nextStart, Math::min);
+  }
+
+  /// A link is written again in each of its paragraphs, and measuring that must take little time.
+  private String tagOf(Span link) {
+    if (!link.equals(lastLink)) {
+      lastLink = link;
+      lastLinkTag = "<a href=\"" + quoted(link.value()) + "\">";
+    }
+    return lastLinkTag;
   }
 
   private void advanceTo(int at) {
@@ -176,14 +201,23 @@ public final class Html {
   private void append(String markup) {
     length += markup.length();
     if (out != null) {
-      out.append(markup);
+      slice.append(markup);
+      flushOver(SLICE_UNITS);
     }
   }
 
   private void append(int point) {
     length += Character.charCount(point);
     if (out != null) {
-      out.appendCodePoint(point);
+      slice.appendCodePoint(point);
+      flushOver(SLICE_UNITS);
+    }
+  }
+
+  private void flushOver(int units) {
+    if (out != null && slice.length() > units) {
+      out.accept(slice.toString());
+      slice.setLength(0);
     }
   }
 }

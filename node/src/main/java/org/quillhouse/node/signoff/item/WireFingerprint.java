@@ -3,11 +3,13 @@ package org.quillhouse.node.signoff.item;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.quillhouse.node.api.StoryHtml;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Heap;
-import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.config.TextHash;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.format.FormattedText;
+import org.quillhouse.text.format.Html;
 
 /// A hash of all that a sign-off sends, by which the story list tells a draft from what went out.
 public final class WireFingerprint {
@@ -31,20 +33,24 @@ public final class WireFingerprint {
 
   /// @param text the story's body
   public static String of(TextSnapshot story, String text, Map<String, String> fields) {
-    SignedText words = SignedText.plain("", 0, 0, SignedText.sha256Of(text));
-    try {
-      return of(
-          words.withHtml(
-              StoryHtml.ifFormatted(story, 0, Integer.MAX_VALUE, MAX_HTML_LENGTH).orElse(null)),
-          fields);
-    } catch (HttpProblem _) {
+    FormattedText body = FormattedText.marksIn(story).isEmpty() ? null : FormattedText.of(story);
+    if (body == null || !body.isFormatted(0, Integer.MAX_VALUE)) {
+      return of(SignedText.sha256Of(text), null, fields);
+    } else if (Html.lengthOf(body) > MAX_HTML_LENGTH) {
       return "too long to send";
     }
+    // The index borrows no memory for the HTML, which can be a thousand times the text.
+    String html = TextHash.sha256OfParts(it -> Html.forEachSlice(body, it));
+    return of(SignedText.sha256Of(text), html, fields);
   }
 
   static String of(SignedText words, Map<String, String> fields) {
+    return of(words.sha256(), words.htmlSha256(), fields);
+  }
+
+  private static String of(String sha256, @Nullable String htmlSha256, Map<String, String> fields) {
     List<String> values = FIELDS.stream().map(name -> fields.getOrDefault(name, "")).toList();
     return SignOffRecord.hashOf(
-        Arrays.asList(words.sha256(), words.htmlSha256(), values, DeskFields.subjectsIn(fields)));
+        Arrays.asList(sha256, htmlSha256, values, DeskFields.subjectsIn(fields)));
   }
 }
