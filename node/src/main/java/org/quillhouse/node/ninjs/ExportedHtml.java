@@ -21,7 +21,23 @@ import org.quillhouse.text.format.Style;
 final class ExportedHtml {
   private static final String LINK = "a href=\"";
   private static final Map<String, Style> INLINE =
-      Map.of("a", Style.LINK, "strong", Style.BOLD, "em", Style.ITALIC, "sup", Style.SUPERSCRIPT);
+      Map.of(
+          "/a",
+          Style.LINK,
+          "strong",
+          Style.BOLD,
+          "/strong",
+          Style.BOLD,
+          "em",
+          Style.ITALIC,
+          "/em",
+          Style.ITALIC,
+          "sup",
+          Style.SUPERSCRIPT,
+          "/sup",
+          Style.SUPERSCRIPT);
+  private static final String[] COMMON_TAGS =
+      "td em /em strong /strong p /p tr /td /tr".split(" ", -1);
 
   private static final class OtherHtmlException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -95,12 +111,18 @@ final class ExportedHtml {
   }
 
   private void onTag(int from, int end) {
-    // Most of a table's tags are these two, which must make no garbage.
     if (html.startsWith("</td><td>", from)) {
       check(pass() == '\t');
-    } else if (!html.startsWith("<td>", from)) {
-      onTag(html.substring(from + 1, end - 1));
+      return;
     }
+    // A copy of each tag would be most of the garbage, which is counted.
+    for (String tag : COMMON_TAGS) {
+      if (tag.length() == end - from - 2 && html.startsWith(tag, from + 1)) {
+        onTag(tag);
+        return;
+      }
+    }
+    onTag(html.substring(from + 1, end - 1));
   }
 
   private void onTag(String tag) {
@@ -112,9 +134,9 @@ final class ExportedHtml {
       case "li" -> beginParagraph(ofItems);
       case "tr" -> beginParagraph(Style.ROW);
       case "/p", "/h2", "/li", "/tr" -> endParagraph();
-      case "table", "/table", "/ul", "/ol", "/td" -> {}
+      case "td", "table", "/table", "/ul", "/ol", "/td" -> {}
       case "/a", "/strong", "/em", "/sup" -> {
-        Span span = open.remove(INLINE.get(tag.substring(1)));
+        Span span = open.remove(INLINE.get(tag));
         check(span != null);
         end(Objects.requireNonNull(span));
       }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.RacingRequests.Calls;
@@ -72,11 +73,12 @@ class StoryImportTest {
           2_000);
     }
 
-    NinjsReader.Read read =
-        NinjsReader.read(
-            Json.MAPPER.readTree(export(story.history())),
-            bytes -> assertThat(bytes).isLessThan(100 << 20));
+    var bytes = new AtomicLong();
 
+    NinjsReader.Read read =
+        NinjsReader.read(Json.MAPPER.readTree(export(story.history())), bytes::set);
+
+    assertThat(bytes).hasValueLessThan(64 << 20);
     assertThat(read.story().body().text()).isEqualTo(story.text());
     assertThat(read.story().body().spans()).hasSize(90_001);
   }
