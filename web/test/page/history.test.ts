@@ -44,6 +44,7 @@ function storyOf(replica: Replica) {
     section: (name: Section) => ({
       length: replica.lengthOf(name),
       stretches: (from: number, to: number) => replica.stretches(from, to, name),
+      text: () => replica.textOf(name, 0, replica.lengthOf(name)),
     }),
     length: replica.length,
     stretches: (from: number, to: number) => replica.stretches(from, to),
@@ -216,6 +217,58 @@ test.each([
 
   expect(restored.splitsRewrite).toBe(false);
   expect(changed(drafts.at(-1) as string, restored)).toBe(`Update. Dead: ${words}, so far.`);
+});
+
+/** The marks « and » stand around what is selected in the first version, and ‹ and › around what was typed since. */
+function restoredAfterTyping(marked: string) {
+  const first = marked.replaceAll(/‹.*?›/g, "");
+  const turns = [{ at: 0, cut: 0, text: first.replaceAll(/[«»]/g, "") }];
+  for (const { index, 1: text = "" } of marked.matchAll(/‹(.*?)›/g))
+    turns.push({ at: marked.slice(0, index).replaceAll(/[«»‹›]/g, "").length, cut: 0, text });
+  const { story, drafts, timeline } = written(turns);
+  const [from, to] = [first.indexOf("«"), first.indexOf("»") - 1];
+  const restored = restoration(story, EVERYTHING, timeline.runsAt(0), from, to);
+  return restored.splitsRewrite ? "refused" : changed(drafts.at(-1) as string, restored);
+}
+
+test.each([
+  ["死者は«15人»‹に上ると警察が発表した›。", "死者は15人に上ると警察が発表した。"],
+  ["‹未確認の情報では›«死者は15人»。", "未確認の情報では死者は15人。"],
+  ["«ตาย»‹ตำรวจกล่าว› ok", "ตายตำรวจกล่าว ok"],
+  ["He «did»‹n't› go.", "He did go."],
+  ["Dead: «15»‹\u202f000›.", "Dead: 15."],
+  ["Dead: «15»‹’000›.", "Dead: 15."],
+  ["Dead: «15»‹ 000›.", "refused"],
+  ["Dead: ‹2 ›«150».", "refused"],
+  ["Dead: «15»,‹000,› they say.", "refused"],
+  ["Rate: ‹.›«15».", "Rate: 15."],
+  ["Rate: ‹–›«15».", "Rate: 15."],
+  ["Net: ‹-›«$15».", "Net: $15."],
+  ["Net: ‹-›$«15».", "refused"],
+  ["Net: ‹$›«15».", "Net: $15."],
+  ["Dead: «15»‹ at least›.", "Dead: 15 at least."],
+  ["From ‹10-›«15».", "From 10-15."],
+])("a restore leaves whole words, and no figure that nobody wrote: %s", (marked, expected) => {
+  expect(restoredAfterTyping(marked)).toBe(expected);
+});
+
+test.each([
+  ["a row", { at: 26, cut: 0, text: "\nLib\t4,120\t8" }, true],
+  ["a cell of the column", { at: 22, cut: 0, text: "2" }, true],
+  ["the words above", { at: 0, cut: 0, text: "Final\n\n" }, false],
+])("a version's columns are restored unless that would spare %s", (_, late, isRefused) => {
+  const { story, timeline } = written([
+    { at: 0, cut: 0, text: "Party\tSeats\nLab\t12" },
+    { at: 16, cut: 0, text: "99\t" },
+    { at: 6, cut: 0, text: "Vote\t" },
+    late,
+  ]);
+  const listed = {
+    has: ({ author, step }: Pick<Deed, "author" | "step">) => author !== AUTHORS[1] || step < 3,
+  };
+
+  expect(restoration(story, listed, timeline.runsAt(0)).breaksTable).toBe(isRefused);
+  expect(restoration(story, EVERYTHING, timeline.runsAt(0)).breaksTable).toBe(false);
 });
 
 test("a figure is not restored into digits that came after History was opened", () => {

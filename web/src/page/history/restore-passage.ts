@@ -8,9 +8,16 @@ import {
   doubtfulSentences,
   type Replacement,
 } from "./new-sentences";
-import { breaksRows, endOfCell, STRUCK_OUT, type Versions, withWholeRows } from "./restored-rows";
+import {
+  breaksRows,
+  endOfCell,
+  mixesRows,
+  STRUCK_OUT,
+  type Versions,
+  withWholeRows,
+} from "./restored-rows";
 import type { Run } from "./timeline";
-import { addedAfter, addedBefore } from "./word-ends";
+import { endOfLastWord, startOfFirstWord } from "./word-ends";
 
 /** Changes to the story as it is now, in order, and where the passage lies before they are made. */
 export interface Restoration {
@@ -73,7 +80,8 @@ export function restoration(
     const changes = whole.changes.map((change) =>
       isTypedBeside(story, listed, change) ? { ...change, insert: "" } : change,
     );
-    return { ...whole, changes, from: 0, to: story.length };
+    const breaksTable = mixesRows(textFrom(runs, 0), story.text(), changes);
+    return { ...whole, changes, from: 0, to: story.length, breaksTable };
   }
   const versions: Versions = {
     old: runs
@@ -124,15 +132,11 @@ function passageRestoration(
     after: textFrom(runs, end),
   };
   const isAdded = (range: Range) => isNew(story, runs, range);
-  const added: Range[] = [];
-  if (!isDeleted(story, first)) {
-    added.push(addedBefore(text, from, old, isAdded));
-    from = (added.at(-1) as Range).from;
-  }
-  if (!isDeleted(story, last)) {
-    added.push(addedAfter(text, to, old, isAdded));
-    to = (added.at(-1) as Range).to;
-  }
+  const ends = [
+    startOfFirstWord(text, from, old, isDeleted(story, first) ? () => false : isAdded),
+    endOfLastWord(text, to, old, isDeleted(story, last) ? () => false : isAdded),
+  ] as const;
+  [from, to] = [ends[0].from, ends[1].to];
   const { changes: exact, parts, origins } = changesBetween(story, listed, from, to, passage);
   // A row or a column that was added after a cell stands before that cell's deleted words, and stays.
   const isInCell = before?.text === "\t" && wanted.every(({ text }) => !/[\t\n]/.test(text));
@@ -180,7 +184,7 @@ function passageRestoration(
     splitsRewrite:
       joinsWords ||
       (wentWithNeighbour && deletes) ||
-      added.some((range) => !isListed(story, listed, range)),
+      ends.some((it) => it.runsOn || !isListed(story, listed, it)),
   };
 }
 

@@ -59,16 +59,7 @@ export function breaksRows(
   changes: readonly Change[],
 ): boolean {
   const { present } = versions;
-  let [result, done] = ["", 0];
-  const reshaped: Range[] = [];
-  for (const { from, to, insert } of changes) {
-    result += present.slice(done, from);
-    if (/[\t\n]/.test(present.slice(from, to) + insert))
-      reshaped.push({ from: result.length, to: result.length + insert.length });
-    result += insert;
-    done = to;
-  }
-  result += present.slice(done);
+  const { result, reshaped } = applied(present, changes, /[\t\n]/);
   if (reshaped.length === 0) return false;
   const oldLines = new Set(versions.old.replaceAll(STRUCK_OUT, "").split("\n"));
   const hasNewColumns = [passage.from, passage.to - 1]
@@ -83,6 +74,36 @@ export function breaksRows(
   return reshaped.some(({ from, to }) =>
     [from, to].some((at) => !rowsAround(result, at, reach).every(isSound)),
   );
+}
+
+/**
+ * Whether the changes that restore a whole version would move the tabs of a table in which they spare
+ * somebody's later words. Those could end up in another column, or joined to a neighbour.
+ */
+export function mixesRows(old: string, present: string, changes: readonly Change[]): boolean {
+  const { result, reshaped } = applied(present, changes, /\t/);
+  if (reshaped.length === 0) return false;
+  const oldLines = new Set(old.split("\n"));
+  const isSpared = ({ from, to }: Range) => !oldLines.has(result.slice(from, to));
+  return reshaped.some(({ from, to }) =>
+    [from, to].some((at) =>
+      [lineAt(result, at), ...rowsAround(result, at, ROWS_COMPARED)].some(isSpared),
+    ),
+  );
+}
+
+/** The text after the changes, and where those lie in it that type or delete a `separator`. */
+function applied(present: string, changes: readonly Change[], separator: RegExp) {
+  let [result, done] = ["", 0];
+  const reshaped: Range[] = [];
+  for (const { from, to, insert } of changes) {
+    result += present.slice(done, from);
+    if (separator.test(present.slice(from, to) + insert))
+      reshaped.push({ from: result.length, to: result.length + insert.length });
+    result += insert;
+    done = to;
+  }
+  return { result: result + present.slice(done), reshaped };
 }
 
 export function endOfCell(text: string, at: number): number {
