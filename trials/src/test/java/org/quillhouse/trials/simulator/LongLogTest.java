@@ -2,6 +2,7 @@ package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.quillhouse.sync.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -64,6 +65,8 @@ class LongLogTest {
     moveIntoTheLog(third);
     third = cluster.restart(third);
     cluster.pass(1_000);
+    cluster.laptop("ben", third, true).open("weather").insert(0, "Fine.");
+    third.node.statements().append(Names.attachedTo("weather", "sign-offs"), "release", _ -> {});
     cluster.cutOff(cluster.servers.getFirst());
 
     OpenStory story = cluster.laptop("ed", cluster.servers.get(1), true).open("live");

@@ -170,6 +170,25 @@ class MemoryTurnsTest {
     assertThat(answers.getFirst()).isInstanceOf(ReadResult.Found.class);
   }
 
+  /// What slow readers have borrowed is in its way, and no eviction can give that back.
+  @Test
+  void aStoryThatCannotGetInLetsTheOthersGoOn() {
+    var desk = new Desk(3, 1);
+    Typist editor = desk.write("long", BIG.repeat(5), desk.first(), true);
+    editor.story.close();
+    desk.typeFor(25_000);
+    desk.fillWithTypists(2);
+    for (Server server : desk.cluster.servers) {
+      assertThat(server.node.heapBudget().tryBorrow(HEAP_BYTES / 16 * 9)).isTrue();
+    }
+
+    editor.laptop.machine.open("long", _ -> {}, _ -> {});
+    desk.typeFor(60_000);
+
+    assertThat(desk.typists).allMatch(it -> it.longestWaitMillis < 15_000, "saved in time");
+    assertThat(desk.first().node.storiesTakingTurns()).contains("long");
+  }
+
   @Test
   void aKillInALongLedgerWaitsForNobodysTurn() {
     var desk = new Desk(3, 1);

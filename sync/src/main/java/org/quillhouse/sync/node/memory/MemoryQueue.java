@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.memory;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +22,12 @@ import org.quillhouse.sync.protocol.Need;
 /// is shared by turns: the stories are let in by their [Place]s, and [Evictions] makes room for the
 /// first. What that frees is set aside for it. For the node's thread.
 public final class MemoryQueue {
+  /// By then every story in memory has had its turn, so what the first in line lacks is not theirs.
+  private static final int FIRST_MILLIS = 12_000;
+
+  /// It then evicts nobody for this long, and has nothing set aside, so that the others go on.
+  private static final int REST_MILLIS = 30_000;
+
   /// What waits for memory.
   ///
   /// @param isWanted false once the wait is to end without a call of `go`
@@ -43,6 +50,12 @@ public final class MemoryQueue {
   private final StoryWaits waits;
   private final List<Entry> entries = new ArrayList<>();
   private final Map<String, Long> tooLarge = new TreeMap<>();
+  private final Map<String, Long> restsUntilMillis = new HashMap<>();
+
+  /// The story that was first in line at the last tick and did not get in, or an empty string.
+  private String first = "";
+
+  private long firstSinceMillis;
 
   /// @param loaded a view of the stories in memory
   public MemoryQueue(
@@ -101,6 +114,9 @@ public final class MemoryQueue {
   public void tick() {
     waits.endThose(this::beginsItsTurn);
     budget.setAside(0);
+    restsUntilMillis.values().removeIf(until -> until <= clock.nowMillis());
+    String wasFirst = first;
+    first = "";
     if (entries.isEmpty()) {
       return;
     }
@@ -121,15 +137,18 @@ public final class MemoryQueue {
       if (entry.reservation().heapNeeded().isPresent()) {
         // One that can never fit must neither evict others nor keep them waiting.
         keepOut(waiting);
-      } else if (entry.reservation().tryAgain() || (isFirst && evictions.makeRoomFor(claimant))) {
+        continue;
+      }
+      boolean mayEvict = isFirst && !restsUntilMillis.containsKey(entry.story());
+      if (entry.reservation().tryAgain() || (mayEvict && evictions.makeRoomFor(claimant))) {
         tooLarge.remove(entry.story());
         noteIfOverdue(claimant);
         entry.go().run();
       } else {
-        if (isFirst && claimant.place().priority() != Priority.WATCHED) {
-          entry.reservation().setAsideWhatWasDenied();
+        if (mayEvict && claimant.place().priority() != Priority.WATCHED) {
+          holdTheLine(entry, wasFirst);
         }
-        isFirst = false;
+        isFirst &= !mayEvict;
         noteIfOverdue(claimant);
         keepOut(waiting);
       }
@@ -154,6 +173,16 @@ public final class MemoryQueue {
       excessBytes -= watched.get(i).loaded().reservation().heldBytes();
       watched.get(i).leave();
     }
+  }
+
+  private void holdTheLine(Entry entry, String wasFirst) {
+    long now = clock.nowMillis();
+    first = entry.story();
+    firstSinceMillis = first.equals(wasFirst) ? firstSinceMillis : now;
+    if (now - firstSinceMillis > FIRST_MILLIS) {
+      restsUntilMillis.put(first, now + REST_MILLIS);
+    }
+    entry.reservation().setAsideWhatWasDenied();
   }
 
   private void keepOut(Waiting waiting) {

@@ -188,9 +188,10 @@ public final class HeapBudget {
   }
 
   /// The most that a story with this much unsaved can be given. Only half of what unsaved edits
-  /// count for is theirs now. The rest is room for saving them, which frees the first half.
+  /// count for is theirs now. The rest is room for saving them, which frees the first half. It leaves
+  /// a little of the three quarters, since the node's own stories are always there.
   long mostBytesFor(long unsavedBytes) {
-    return Math.min(bigShareBytes() + unsavedBytes, heapBytes / 4 * 3 + unsavedBytes / 2);
+    return Math.min(bigShareBytes() + unsavedBytes, heapBytes / 32 * 23 + unsavedBytes / 2);
   }
 
   /// Whether a story of this size is well within [#mostBytesFor], so that it loads after a crash.
@@ -219,22 +220,27 @@ public final class HeapBudget {
 
   /// How much other stories must give up before this one may grow so. At least 1, since it may also
   /// be waiting for loans.
-  synchronized long lackingBytes(long fromBytes, long toBytes) {
+  synchronized long lackingBytes(long fromBytes, long toBytes, long unsavedBytes) {
     long othersBytes = storiesBytes - fromBytes;
     long lacking =
         toBytes > bigShareBytes()
-            ? othersBytes - heapBytes / 8
+            ? othersBytes - roomBesideBytes(toBytes, unsavedBytes)
             : Math.max(othersBytes + toBytes - heapBytes / 2, bigExcessBytes(fromBytes, toBytes));
     return Math.max(1, lacking);
   }
 
   /// Whether the story needs room that small stories take, and not only that of other big ones.
-  synchronized boolean gainsFromSmallStories(long fromBytes, long toBytes) {
+  synchronized boolean gainsFromSmallStories(long fromBytes, long toBytes, long unsavedBytes) {
     long smallBytes = storiesBytes - bigStoriesBytes - (fromBytes - bigPartOf(fromBytes));
     return toBytes > bigShareBytes()
-        ? smallBytes > heapBytes / 8
+        ? smallBytes > roomBesideBytes(toBytes, unsavedBytes)
         : storiesBytes - fromBytes + toBytes - Math.max(0, bigExcessBytes(fromBytes, toBytes))
             > heapBytes / 2;
+  }
+
+  /// What all other stories may take beside one that goes beyond the big stories' share.
+  private long roomBesideBytes(long bytes, long unsavedBytes) {
+    return Math.min(heapBytes / 8, heapBytes / 4 * 3 - bytes + unsavedBytes / 2);
   }
 
   /// The same beyond the big stories' share, if the others have made what room they can. Otherwise

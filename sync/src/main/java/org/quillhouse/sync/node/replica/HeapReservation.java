@@ -117,12 +117,12 @@ public final class HeapReservation {
 
   /// How much other stories must give up for what was last denied.
   public long lackingBytes() {
-    return heapBudget.lackingBytes(heldBytes, deniedBytes);
+    return heapBudget.lackingBytes(heldBytes, deniedBytes, unsavedBytes);
   }
 
   /// Whether any of that can come from small stories.
   public boolean gainsFromSmallStories() {
-    return heapBudget.gainsFromSmallStories(heldBytes, deniedBytes);
+    return heapBudget.gainsFromSmallStories(heldBytes, deniedBytes, unsavedBytes);
   }
 
   /// See [HeapBudget#setAside].
