@@ -8,8 +8,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// A record in a JSON file that only a node writes, with one more field: the CRC-32C of the rest,
-/// written without white space. It is for what nodes pass on to each other, where a flipped bit
-/// that still parsed would reach every node and never be undone.
+/// written without white space. It is for files in which a flipped bit that still parsed would
+/// never be undone, since it would reach every node, or keep this one from starting.
 public final class ChecksummedJson {
   private static final String FIELD = "crc32c";
 
@@ -26,10 +26,8 @@ public final class ChecksummedJson {
     if (!(Json.read(file, JsonNode.class) instanceof ObjectNode fields)) {
       throw new SetupException(file + " is not valid: it is not an object");
     }
-    // Earlier builds wrote none. Damage to the field's name leaves an unknown one, which is
-    // refused.
-    JsonNode written = fields.remove(FIELD);
-    if (written != null && !written.asString("").equals(checksumOf(fields))) {
+    // Damage to the field's name leaves an unknown one, which is refused.
+    if (!removeChecksumIfRight(fields)) {
       throw new SetupException(file + " is damaged: its checksum does not match");
     }
     try {
@@ -37,6 +35,12 @@ public final class ChecksummedJson {
     } catch (JacksonException e) {
       throw new SetupException(file + " is not valid", e);
     }
+  }
+
+  /// Takes the checksum out, and says whether it matched. Earlier builds wrote none, which passes.
+  public static boolean removeChecksumIfRight(ObjectNode fields) {
+    JsonNode written = fields.remove(FIELD);
+    return written == null || written.asString("").equals(checksumOf(fields));
   }
 
   private static String checksumOf(ObjectNode fields) {

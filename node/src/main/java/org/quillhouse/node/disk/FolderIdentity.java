@@ -1,5 +1,7 @@
 package org.quillhouse.node.disk;
 
+import tools.jackson.databind.node.ObjectNode;
+import org.quillhouse.node.config.ChecksummedJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -34,6 +36,9 @@ record FolderIdentity(int format, String cluster, String node, int shards) {
     } catch (NoSuchFileException | JacksonException _) {
       return Optional.empty();
     }
+    if (!(json instanceof ObjectNode fields) || !ChecksummedJson.removeChecksumIfRight(fields)) {
+      return Optional.empty();
+    }
     JsonNode format = json.path("format");
     if (format.isInt() && !Formats.DATA_FOLDER.contains(format.intValue())) {
       throw new SetupException(
@@ -54,7 +59,7 @@ record FolderIdentity(int format, String cluster, String node, int shards) {
   }
 
   void write(Path folder) throws IOException {
-    DurableFiles.write(folder.resolve(FILE), Json.pretty(this));
+    ChecksummedJson.write(folder.resolve(FILE), this);
   }
 
   void checkIs(FolderIdentity expected, Path folder) {

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Optional;
+import org.quillhouse.sync.Formats;
+import org.quillhouse.node.config.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -174,6 +177,22 @@ final class RocksDiskTest {
   }
 
   @Test
+  void noFlippedBitOfTheStampIsTakenForAnotherFolder() throws IOException {
+    write(put("a"));
+    byte[] stamp = Files.readAllBytes(file("stamp.json"));
+
+    for (int bit = 0; bit < Byte.SIZE * stamp.length; bit++) {
+      byte[] flipped = stamp.clone();
+      flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      Files.write(file("stamp.json"), flipped);
+
+      assertThat(FolderIdentity.read(config.data()))
+          .as("with bit %d flipped", bit)
+          .isIn(Optional.empty(), Optional.of(FolderIdentity.of(config)));
+    }
+  }
+
+  @Test
   void aLaterFormatIsLeftAlone() throws IOException {
     write(put("a"));
     Files.writeString(file("stamp.json"), "{\"format\":99}");
@@ -189,7 +208,9 @@ final class RocksDiskTest {
   void aFolderInFormatTwoIsReadAndThenKeepsOlderBuildsOut() throws IOException {
     write(put("a"));
     Path stamp = file("stamp.json");
-    Files.writeString(stamp, Files.readString(stamp).replaceFirst("(\"format\" ?: ?)\\d+", "$12"));
+    Files.writeString(
+        stamp,
+        Json.pretty(new FolderIdentity(2, config.clusterId(), config.self().name(), 1024)));
 
     assertThat(read("a")).isNotEmpty();
 
@@ -199,8 +220,7 @@ final class RocksDiskTest {
   @Test
   void aFolderMadeForAnotherNumberOfShardsIsLeftAlone() throws IOException {
     write(put("a"));
-    Files.writeString(
-        file("stamp.json"), Files.readString(file("stamp.json")).replaceFirst("1024\\s*}", "256}"));
+    new FolderIdentity(Formats.DATA_FOLDER.newest(), config.clusterId(), config.self().name(), 256).write(config.data());
 
     assertThatThrownBy(() -> read(""))
         .isInstanceOf(SetupException.class)
