@@ -1,19 +1,18 @@
 package org.quillhouse.node.disk;
 
-import tools.jackson.databind.node.ObjectNode;
-import org.quillhouse.node.config.ChecksummedJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
-import org.quillhouse.node.config.DurableFiles;
+import org.quillhouse.node.config.ChecksummedJson;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.Formats;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /// `stamp.json`: the format of a data folder, the cluster and node that it belongs to, and the
 /// number of shards that its keys were made for.

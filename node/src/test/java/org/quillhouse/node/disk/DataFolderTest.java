@@ -313,7 +313,8 @@ final class DataFolderTest {
     var old = new ClockPair(Math.floorDiv(System.nanoTime(), 1_000_000), theirs);
     long readAtMillis = old.ownMillis() - 3_600_000;
     DataFolder.prepare(config, List.of(DiskLayout.peerClocks("n2", old)));
-    new FolderIdentity(2, config.clusterId(), config.self().name(), config.shards().count()).write(config.data());
+    new FolderIdentity(2, config.clusterId(), config.self().name(), config.shards().count())
+        .write(config.data());
 
     for (int start = 0; start < 2; start++) {
       try (DataFolder folder = DataFolder.claim(config)) {

@@ -4,15 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Optional;
-import org.quillhouse.sync.Formats;
-import org.quillhouse.node.config.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -20,8 +18,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.TestConfigs;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -209,8 +209,7 @@ final class RocksDiskTest {
     write(put("a"));
     Path stamp = file("stamp.json");
     Files.writeString(
-        stamp,
-        Json.pretty(new FolderIdentity(2, config.clusterId(), config.self().name(), 1024)));
+        stamp, Json.pretty(new FolderIdentity(2, config.clusterId(), config.self().name(), 1024)));
 
     assertThat(read("a")).isNotEmpty();
 
@@ -220,7 +219,8 @@ final class RocksDiskTest {
   @Test
   void aFolderMadeForAnotherNumberOfShardsIsLeftAlone() throws IOException {
     write(put("a"));
-    new FolderIdentity(Formats.DATA_FOLDER.newest(), config.clusterId(), config.self().name(), 256).write(config.data());
+    new FolderIdentity(Formats.DATA_FOLDER.newest(), config.clusterId(), config.self().name(), 256)
+        .write(config.data());
 
     assertThatThrownBy(() -> read(""))
         .isInstanceOf(SetupException.class)

@@ -174,7 +174,7 @@ class MemoryTurnsTest {
   @Test
   void aStoryThatCannotGetInLetsTheOthersGoOn() {
     var desk = new Desk(3, 1);
-    Typist editor = desk.write("long", BIG.repeat(5), desk.first(), true);
+    Typist editor = desk.write("long", BIG.repeat(4), desk.first(), true);
     editor.story.close();
     desk.typeFor(25_000);
     desk.fillWithTypists(2);

@@ -3,9 +3,9 @@ package org.quillhouse.sync.node.memory;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -188,8 +188,8 @@ public final class HeapBudget {
   }
 
   /// The most that a story with this much unsaved can be given. Only half of what unsaved edits
-  /// count for is theirs now. The rest is room for saving them, which frees the first half. It leaves
-  /// a little of the three quarters, since the node's own stories are always there.
+  /// count for is theirs now. The rest is room for saving them, which frees the first half. It
+  /// leaves a little of the three quarters, since the node's own stories are always there.
   long mostBytesFor(long unsavedBytes) {
     return Math.min(bigShareBytes() + unsavedBytes, heapBytes / 32 * 23 + unsavedBytes / 2);
   }
