@@ -213,7 +213,8 @@ final class RocksDiskTest {
 
     assertThat(read("a")).isNotEmpty();
 
-    assertThat(Files.readString(stamp)).containsPattern("\"format\" ?: ?7");
+    assertThat(Files.readString(stamp))
+        .containsPattern("\"format\" ?: ?" + Formats.DATA_FOLDER.newest());
   }
 
   @Test
