@@ -84,13 +84,15 @@ record Signing(
     return signOffs.summaryOf(signOffs.itemOf(followed, clock.instant()).latest());
   }
 
-  /// A loss may have taken any of an older story's takes, so its numbers jump as revisions do.
+  /// A loss may have taken any of an older story's takes, so its numbers jump as revisions do. A
+  /// story that the loss took whole leaves no trace, so only its id can show that it is new.
   private int leastTake(SignOffs known, Attempt attempt)
       throws InterruptedException, CoreBusyException {
     WireRules rules = publisher.rulesFor(known, clock.instant());
     boolean mayHaveLostTakes =
         !rules.loss().equals(Rebuilds.Loss.NEVER)
-            && (!attempt.draft.equals(known.story())
+            && (!DrawnIds.wasDrawnAfter(known.story(), rules.loss().at())
+                || !attempt.draft.equals(known.story())
                 || known.ids().stream()
                     .limit(1)
                     .anyMatch(it -> known.isItemOlderThan(it, rules.loss()))

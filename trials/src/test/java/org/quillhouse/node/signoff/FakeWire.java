@@ -60,6 +60,10 @@ public final class FakeWire {
   /// A request, and the fields that its story has.
   public static final class Ask {
     final String story;
+
+    /// Whether the story's first edit is later than any loss.
+    boolean seemsNew;
+
     final String user;
     final SignOffRequest request;
     public final SortedMap<String, String> fields = new TreeMap<>();
@@ -121,7 +125,19 @@ public final class FakeWire {
       var proof =
           new VersionedText.Range(
               new TreeMap<>(ask.fields), "", null, ask.excerpt, ask.presentFields);
-      var attempt = new Signing.Attempt(ask.request, ask.user, ask.draft, _ -> proof, () -> {});
+      var source =
+          new Signing.Source() {
+            @Override
+            public VersionedText.Range prove(SignedText words) {
+              return proof;
+            }
+
+            @Override
+            public boolean mayHaveBegunBy(Instant time) {
+              return !ask.seemsNew;
+            }
+          };
+      var attempt = new Signing.Attempt(ask.request, ask.user, ask.draft, source, () -> {});
       var signing = new Signing(this, feed.publisher(), limit, () -> now, rebuild);
       return run(() -> signing.sign(feed.publisher().signOffsOf(ask.story), attempt));
     }

@@ -8,6 +8,9 @@ import static org.quillhouse.node.signoff.item.SignOffKind.KILL;
 import static org.quillhouse.node.signoff.item.SignOffKind.RELEASE;
 import static org.quillhouse.node.signoff.item.SignOffKind.UPDATE;
 
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,7 @@ class TakesTest {
 
   private FakeWire wire = new FakeWire();
   private int asks;
+  private String story = "trial";
 
   /// The seeds run side by side, since a node really sleeps while it waits for a dead rival.
   @Test
@@ -70,14 +74,14 @@ class TakesTest {
 
   @Test
   void theWholeTextIsATakeOnlyIfItsEditorSaysSo() {
-    SignOffSummary story = wire.sign(ask(RELEASE, null, null, WHOLE));
+    SignOffSummary whole = wire.sign(ask(RELEASE, null, null, WHOLE));
     SignOffSummary take = wire.sign(ask(RELEASE, null, TakeRequest.PLAIN, WHOLE));
 
-    assertThat(story.fields()).doesNotContainKey("take");
-    assertThat(story.excerpt()).isNull();
+    assertThat(whole.fields()).doesNotContainKey("take");
+    assertThat(whole.excerpt()).isNull();
     assertThat(numberOf(take)).isEqualTo(1);
     assertThat(take.excerpt()).isEqualTo(WHOLE);
-    assertThat(wire.node().statusOf(ask(UPDATE, story, TakeRequest.PLAIN, PART))).isEqualTo(422);
+    assertThat(wire.node().statusOf(ask(UPDATE, whole, TakeRequest.PLAIN, PART))).isEqualTo(422);
   }
 
   @Test
@@ -137,6 +141,33 @@ class TakesTest {
     assertThat(numberOf(wire.sign(ask(RELEASE, null, null, PART)))).isEqualTo(next + 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"count", "2020-01-06-0123456789"})
+  void aStoryThatARestoreTookWholeRepeatsNoNumberWhenItIsWrittenAgain(String id) {
+    story = id;
+    var backup = wire.snapshot();
+    int lost = numberOf(wire.sign(ask(RELEASE, null, null, PART)));
+    wire.restore(backup);
+    wire.now = wire.now.plusSeconds(600);
+
+    assertThat(numberOf(wire.sign(firstTakeOfANewText()))).isGreaterThan(lost);
+  }
+
+  @Test
+  void aStoryThatTheEditorBeganDaysAfterARestoreCountsFromOne() {
+    wire.restore(wire.snapshot());
+    wire.now = wire.now.plus(Duration.ofDays(2));
+    story = LocalDate.ofInstant(wire.now, ZoneOffset.UTC) + "-0123456789";
+
+    assertThat(numberOf(wire.sign(firstTakeOfANewText()))).isEqualTo(1);
+  }
+
+  private Ask firstTakeOfANewText() {
+    Ask ask = ask(RELEASE, null, null, PART);
+    ask.seemsNew = true;
+    return ask;
+  }
+
   private Ask anyRequest(Random random) {
     var earlier = new ArrayList<>(signOffs());
     if (earlier.isEmpty() || random.nextBoolean()) {
@@ -148,7 +179,7 @@ class TakesTest {
   }
 
   private List<SignOffSummary> signOffs() {
-    SignOffs signOffs = wire.signOffsOf("trial");
+    SignOffs signOffs = wire.signOffsOf(story);
     return signOffs.summaries(signOffs.ids());
   }
 
@@ -168,7 +199,7 @@ class TakesTest {
             null,
             null,
             take);
-    var ask = new Ask("trial", "eve", request);
+    var ask = new Ask(story, "eve", request);
     ask.fields.put("headline", "The trial");
     ask.excerpt = excerpt;
     return ask;
