@@ -6,6 +6,6 @@
 
 **Cause.** A restore spares what came after History was opened. Only a restored selection was checked for what that does to a table.
 
-**Fix.** A version is not restored if it would type or delete a tab in a table in which it spares anything. History says to open it again.
+**Fix.** A version is not restored if it would change a table in which it spares anything. History says to open it again. A first rule looked only at changes to tabs, and the same tester got past it by swapping two columns with a paste.
 
 **Test.** `history.test.ts`, "a version's columns are restored unless that would spare …".

@@ -271,6 +271,20 @@ test.each([
   expect(restoration(story, EVERYTHING, timeline.runsAt(0)).breaksTable).toBe(false);
 });
 
+test("nor are columns that were swapped with no change to a tab", () => {
+  const { story, timeline } = written([
+    { at: 0, cut: 0, text: "A\tB" },
+    { at: 0, cut: 1, text: "B" },
+    { at: 2, cut: 1, text: "A" },
+    { at: 3, cut: 0, text: "\n2\t1" },
+  ]);
+  const listed = {
+    has: ({ author, step }: Pick<Deed, "author" | "step">) => author !== AUTHORS[1] || step < 2,
+  };
+
+  expect(restoration(story, listed, timeline.runsAt(0)).breaksTable).toBe(true);
+});
+
 test("a figure is not restored into digits that came after History was opened", () => {
   const { story, timeline } = written([
     { at: 0, cut: 0, text: "Dead: 15." },

@@ -59,7 +59,9 @@ export function breaksRows(
   changes: readonly Change[],
 ): boolean {
   const { present } = versions;
-  const { result, reshaped } = applied(present, changes, /[\t\n]/);
+  const { result, reshaped } = applied(present, changes, ({ from, to, insert }) =>
+    /[\t\n]/.test(present.slice(from, to) + insert),
+  );
   if (reshaped.length === 0) return false;
   const oldLines = new Set(versions.old.replaceAll(STRUCK_OUT, "").split("\n"));
   const hasNewColumns = [passage.from, passage.to - 1]
@@ -77,11 +79,16 @@ export function breaksRows(
 }
 
 /**
- * Whether the changes that restore a whole version would move the tabs of a table in which they spare
+ * Whether the changes that restore a whole version would change a table in which they spare
  * somebody's later words. Those could end up in another column, or joined to a neighbour.
  */
 export function mixesRows(old: string, present: string, changes: readonly Change[]): boolean {
-  const { result, reshaped } = applied(present, changes, /\t/);
+  const isInRow = (at: number) => tabsIn(present, lineAt(present, at)).length > 0;
+  const { result, reshaped } = applied(
+    present,
+    changes,
+    ({ from, to, insert }) => isInRow(from) || (present.slice(from, to) + insert).includes("\t"),
+  );
   if (reshaped.length === 0) return false;
   const oldLines = new Set(old.split("\n"));
   const isSpared = ({ from, to }: Range) => !oldLines.has(result.slice(from, to));
@@ -92,14 +99,18 @@ export function mixesRows(old: string, present: string, changes: readonly Change
   );
 }
 
-/** The text after the changes, and where those lie in it that type or delete a `separator`. */
-function applied(present: string, changes: readonly Change[], separator: RegExp) {
+/** The text after the changes, and where those lie in it that `reshapes` picks. */
+function applied(
+  present: string,
+  changes: readonly Change[],
+  reshapes: (change: Change) => boolean,
+) {
   let [result, done] = ["", 0];
   const reshaped: Range[] = [];
-  for (const { from, to, insert } of changes) {
+  for (const change of changes) {
+    const { from, to, insert } = change;
     result += present.slice(done, from);
-    if (separator.test(present.slice(from, to) + insert))
-      reshaped.push({ from: result.length, to: result.length + insert.length });
+    if (reshapes(change)) reshaped.push({ from: result.length, to: result.length + insert.length });
     result += insert;
     done = to;
   }
