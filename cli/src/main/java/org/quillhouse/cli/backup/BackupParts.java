@@ -1,5 +1,6 @@
 package org.quillhouse.cli.backup;
 
+import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -17,15 +18,19 @@ import org.quillhouse.node.net.peer.GossipMap;
 /// A file of several backups, each after its length in eight bytes. The first is whole, and each
 /// later one has what changed since the one before.
 ///
-/// The file only grows, and the first later part that is unfinished or damaged ends it. So a crash
-/// or a copy at any instant leaves a backup of some earlier moment.
+/// The file only grows, and the first later part that is unfinished or unreadable ends it. So a
+/// crash or a copy at any instant leaves a backup of some earlier moment. A part is durable before
+/// the next is begun, so whatever is wrong with any but the last is damage.
 record BackupParts(FileChannel file) {
+  /// How each part begins: gzip's magic number, and its method.
+  private static final int GZIP_START = 0x1f8b08;
+
   interface Content {
     /// Adds the stories, and finishes the writer.
     void writeTo(BackupWriter writer) throws IOException, InterruptedException;
   }
 
-  /// A later part, whose checksum was right.
+  /// A later part, in which at most some stories are damaged.
   record Part(
       List<BackupEntry> stories,
       List<Succession> archived,
@@ -67,17 +72,37 @@ record BackupParts(FileChannel file) {
     return at;
   }
 
+  /// Whether a sound part lies anywhere after the unreadable one at `from`, whose length may be
+  /// wrong too.
+  boolean hasPartAfter(long from, long to) throws IOException {
+    long first = from + 2 * Long.BYTES;
+    var in = new BufferedInputStream(new FileRange(file, Math.min(first, to), to));
+    int lastThree = 0;
+    for (long at = first; at < to; at++) {
+      lastThree = (lastThree << 8 | in.read()) & 0xffffff;
+      if (lastThree == GZIP_START && partAt(at - 2 - Long.BYTES, to).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private Optional<Part> partAt(long at, long limit) throws IOException {
     Long end = endOf(at, limit).orElse(null);
     if (end == null) {
       return Optional.empty();
     }
+    boolean isLast = end == file.size();
     var stories = new ArrayList<BackupEntry>();
     var archived = new ArrayList<Succession>();
+    var changed = new ArrayList<String>();
     try {
       BackupReader.Summary part =
-          BackupReader.read(new FileRange(file, at + Long.BYTES, end), archived::add, stories::add);
-      return part.moment().map(moment -> new Part(stories, archived, moment, part.orders(), end));
+          BackupReader.read(
+              new FileRange(file, at + Long.BYTES, end), archived::add, stories::add, changed::add);
+      return part.moment()
+          .filter(_ -> changed.isEmpty() || !isLast)
+          .map(moment -> new Part(stories, archived, moment, part.orders(), end));
     } catch (IOException _) {
       return Optional.empty();
     }

@@ -10,10 +10,13 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.GZIPInputStream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
@@ -45,22 +48,46 @@ final class BackupReader {
   /// The first format with the cluster's other orders.
   private static final int HAS_ORDERS = 6;
 
+  /// The first format in which each story has a checksum of its own.
+  private static final int CHECKS_STORIES = 7;
+
   private BackupReader() {}
 
-  /// Hands over each story, and closes the stream. Damage may show only at the end.
+  /// Hands over each story, and closes the stream. A story whose bytes have changed is handed over
+  /// empty, and marked as damaged. Other damage throws, and may show only at the end.
   static Summary read(InputStream source, Consumer<Succession> archived, Consumer<BackupEntry> each)
       throws IOException {
+    return read(source, archived, each, _ -> {});
+  }
+
+  /// @param changed is told of each story whose bytes have changed
+  static Summary read(
+      InputStream source,
+      Consumer<Succession> archived,
+      Consumer<BackupEntry> each,
+      Consumer<String> changed)
+      throws IOException {
+    var section = new CRC32();
     try (source;
         var in =
             new DataInputStream(
-                new BufferedInputStream(
-                    new GZIPInputStream(source, BackupWriter.BUFFER_BYTES),
-                    BackupWriter.BUFFER_BYTES))) {
+                new CheckedInputStream(
+                    new BufferedInputStream(
+                        new GZIPInputStream(source, BackupWriter.BUFFER_BYTES),
+                        BackupWriter.BUFFER_BYTES),
+                    section))) {
       int format = formatIn(in);
       readArchived(in, format, archived);
       long stories = 0;
-      for (int kind; (kind = in.readByte()) != BackupWriter.END; ) {
+      boolean isIntact = true;
+      section.reset();
+      for (int kind; (kind = in.readByte()) != BackupWriter.END; section.reset()) {
         BackupEntry entry = BackupEntry.read(in, format);
+        if (format >= CHECKS_STORIES && !isIntact(entry, in, section)) {
+          isIntact = false;
+          changed.accept(entry.story());
+          entry = new BackupEntry(entry.story(), List.of()).markedDamaged();
+        }
         stories += kind == BackupWriter.STORY && !Names.isInternal(entry.story()) ? 1 : 0;
         each.accept(entry);
       }
@@ -69,13 +96,32 @@ final class BackupReader {
       }
       Summary summary =
           format >= NAMES_ORIGIN ? readEnd(in, format, stories) : readOlderEnd(in, stories);
-      if (in.read() >= 0) {
+      if (format >= CHECKS_STORIES && !matches(section, in)) {
+        throw new IOException("its list of archivings and other orders is damaged");
+      }
+      // Reading on checks gzip's own checksum, which a damaged story has spoiled.
+      if (isIntact && in.read() >= 0) {
         throw new IOException("it goes on after its end");
       }
       return summary;
     } catch (EOFException e) {
       throw new IOException("it ends too soon, so it is not a complete backup", e);
     }
+  }
+
+  /// Throws unless the damage is known to be this story's alone.
+  private static boolean isIntact(BackupEntry entry, DataInputStream in, CRC32 section)
+      throws IOException {
+    boolean isIntact = matches(section, in);
+    if (in.readInt() != BackupWriter.checksumOfId(entry.story()) && !isIntact) {
+      throw new IOException("it is damaged so that a story cannot be named");
+    }
+    return isIntact;
+  }
+
+  private static boolean matches(CRC32 section, DataInputStream in) throws IOException {
+    int checksum = (int) section.getValue();
+    return checksum == in.readInt();
   }
 
   /// The format that a backup names. It closes the stream.

@@ -4,11 +4,14 @@ import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedOutputStream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
@@ -24,12 +27,14 @@ import org.quillhouse.text.Checksum;
 /// all, are:
 ///
 /// - a line with the format, and archived stories (none from format 4);
-/// - each [BackupEntry] after a byte 1, or after a byte 2 if it may follow an earlier copy;
+/// - each [BackupEntry] after a byte 1, or after a byte 2 if it may follow an earlier copy. From
+///   format 7 it is followed by the CRC-32 of those bytes, and that of its id alone;
 /// - a byte 0, and the other archived stories (from format 3), each with the story that its
 ///   successor replaces and whether that is unfinished (from format 5);
 /// - the first cluster's id, which older backups lack;
 /// - the rest of the [BackupOrigin], and the [BackupMoment] (from format 4);
-/// - the cluster's other orders (from format 6).
+/// - the cluster's other orders (from format 6), and the CRC-32 of all from the byte 0 on (from
+///   format 7).
 ///
 /// Any thread may add to it.
 final class BackupWriter implements AutoCloseable {
@@ -54,6 +59,7 @@ final class BackupWriter implements AutoCloseable {
   }
 
   private final ChecksumOnly zip;
+  private final CRC32 section = new CRC32();
   private final DataOutputStream out;
   private final Map<String, GossipMap.Entry> orders = new TreeMap<>();
   private Optional<Erasure> erasure = Optional.empty();
@@ -62,9 +68,17 @@ final class BackupWriter implements AutoCloseable {
 
   BackupWriter(OutputStream target) throws IOException {
     zip = new ChecksumOnly(target);
-    out = new DataOutputStream(new BufferedOutputStream(zip, BUFFER_BYTES));
+    out =
+        new DataOutputStream(
+            new CheckedOutputStream(new BufferedOutputStream(zip, BUFFER_BYTES), section));
     out.writeBytes(HEADING + Formats.BACKUP.newest() + "\n");
     write(List.of());
+  }
+
+  static int checksumOfId(String story) {
+    var checksum = new CRC32();
+    checksum.update(story.getBytes(StandardCharsets.UTF_8));
+    return (int) checksum.getValue();
   }
 
   /// From now on it writes only what purges leave of each story: those among its own orders, and
@@ -112,6 +126,7 @@ final class BackupWriter implements AutoCloseable {
 
   synchronized void finish(List<Succession> archived, BackupOrigin origin, BackupMoment moment)
       throws IOException {
+    section.reset();
     out.writeByte(END);
     write(archived);
     out.writeLong(origin.firstClusterId());
@@ -126,6 +141,7 @@ final class BackupWriter implements AutoCloseable {
       out.writeLong(order.getValue().epochSeconds());
       out.writeUTF(order.getValue().value());
     }
+    out.writeInt((int) section.getValue());
     out.flush();
     zip.finish();
   }
@@ -141,8 +157,11 @@ final class BackupWriter implements AutoCloseable {
     if (erasure.filter(it -> it.isGone(entry.story())).isPresent()) {
       return false;
     }
+    section.reset();
     out.writeByte(kind);
     erasure.map(it -> it.of(entry)).orElse(entry).write(out, Formats.BACKUP.newest());
+    out.writeInt((int) section.getValue());
+    out.writeInt(checksumOfId(entry.story()));
     return true;
   }
 

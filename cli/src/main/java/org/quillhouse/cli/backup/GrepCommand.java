@@ -50,6 +50,9 @@ public final class GrepCommand implements Callable<Integer> {
               damaged.add(entry.story());
             }
           });
+      if (backup.isCutShortByDamage()) {
+        damaged.add("all that was followed after one of its changes");
+      }
     } catch (IOException e) {
       throw new SetupException("cannot read " + path, e);
     }

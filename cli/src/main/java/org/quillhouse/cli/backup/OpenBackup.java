@@ -15,6 +15,7 @@ final class OpenBackup implements AutoCloseable {
   private final Path path;
   private @Nullable FileChannel file;
   private @Nullable MergedParts parts;
+  private boolean isCutShortByDamage;
 
   OpenBackup(Path path) {
     this.path = path;
@@ -35,12 +36,18 @@ final class OpenBackup implements AutoCloseable {
       long bytes = file.size();
       parts = new MergedParts(file, bytes);
       if (parts.end() < bytes) {
+        isCutShortByDamage = new BackupParts(file).hasPartAfter(parts.end(), bytes);
         System.err.printf(
             "The last %d of the backup's %d bytes are unfinished or damaged, and are left out.%n",
             bytes - parts.end(), bytes);
       }
     }
     return parts.read(archived, each);
+  }
+
+  /// Whether what was read lacks changes that the follower had saved.
+  boolean isCutShortByDamage() {
+    return isCutShortByDamage;
   }
 
   @Override

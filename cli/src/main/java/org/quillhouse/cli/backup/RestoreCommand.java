@@ -229,16 +229,28 @@ public final class RestoreCommand implements Runnable {
             "`quillhouse archive %s` had not ended. Run it again, to open the new story.%n", story);
       }
       System.out.printf("Now start the nodes. %s%n", ConfirmCommand.adviceFor(folder));
-      if (!damaged.isEmpty()) {
-        throw new SetupException(
-            "the nodes can start, but answer 503 for what is damaged in the backup: %s. `cluster recover` gives that up, so that laptops can return it"
-                .formatted(String.join(", ", damaged)));
-      }
+      requireNoDamage(damaged, backup);
       requireSuccessors();
     } catch (IOException | MalformedException e) {
       throw new SetupException("cannot restore " + path, e);
     } finally {
       disks.values().forEach(BulkLoader::close);
+    }
+  }
+
+  private static void requireNoDamage(Set<String> damaged, OpenBackup backup) {
+    var faults = new ArrayList<String>();
+    if (backup.isCutShortByDamage()) {
+      faults.add(
+          "lack all that was followed after that moment, because the folder is damaged there. Restore another copy of it, or let laptops return the rest");
+    }
+    if (!damaged.isEmpty()) {
+      faults.add(
+          "answer 503 for what is damaged in the backup: %s. `cluster recover` gives that up, so that laptops can return it"
+              .formatted(String.join(", ", damaged)));
+    }
+    if (!faults.isEmpty()) {
+      throw new SetupException("the nodes can start, but " + String.join(". They also ", faults));
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -55,12 +56,15 @@ final class BackupFileTest {
               "quillhouse backup 7\n"
                   + "\0\0\0\0"
                   + "\1\0\5story\0\0\0\1\0\0\0\5batch\0\0\0\0\0\0\0\0\0\0"
+                  + "\352\245\044\263\353\126\004\070"
                   + "\1\0\5dated\0\0\0\0\1\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\0\0\0\0\4\1"
+                  + "\350\247\335\123\050\247\114\331"
                   + "\0"
                   + "\0\0\0\1\0\3new\0\4next\0\5first\0\0\0\0\0\0\0\10\0\4last\1"
                   + "\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\11\0\4/old"
                   + "\0\0\0\0\0\0\0\3\0\0\0\0\0\0\0\2\0\0\0\0\0\0\0\3"
-                  + "\0\0\0\1\0\3key\0\0\0\0\0\0\0\2\0\5value");
+                  + "\0\0\0\1\0\3key\0\0\0\0\0\0\0\2\0\5value"
+                  + "\207\260\031\142");
     }
   }
 
@@ -168,6 +172,50 @@ final class BackupFileTest {
   private BackupFile later() throws IOException, InterruptedException {
     Thread.sleep(20);
     return new BackupFile(path);
+  }
+
+  @Test
+  void aFlippedBitCostsOnlyItsOwnStoryOrIsRefused() throws IOException {
+    byte[] whole = Files.readAllBytes(path);
+    int words = new String(whole, ISO_8859_1).indexOf("batch");
+    List<String> sound = contents();
+
+    for (int bit = 0; bit < 8 * whole.length; bit++) {
+      byte[] flipped = whole.clone();
+      flipped[bit / 8] ^= (byte) (1 << bit % 8);
+      Files.write(path, flipped);
+
+      var got = new ArrayList<String>();
+      Throwable refusal = catchThrowable(() -> got.addAll(contents()));
+
+      List<String> firstDamaged = List.of("story is damaged", sound.get(1), sound.get(2));
+      if (words <= bit / 8 && bit / 8 < words + "batch".length()) {
+        assertThat(got).isEqualTo(firstDamaged);
+      } else if (refusal == null) {
+        assertThat(got)
+            .isIn(sound, firstDamaged, List.of(sound.get(0), "dated is damaged", sound.get(2)));
+      } else {
+        assertThat(refusal).isInstanceOf(IOException.class);
+      }
+    }
+  }
+
+  /// Each story, and then all the rest.
+  private List<String> contents() throws IOException {
+    var all = new ArrayList<String>();
+    var archived = new ArrayList<Succession>();
+    BackupReader.Summary rest = BackupFile.read(path, archived::add, it -> all.add(spelled(it)));
+    all.add("%s %s %s %s".formatted(archived, rest.origin(), rest.moment(), rest.orders()));
+    return all;
+  }
+
+  private static String spelled(BackupEntry it) {
+    return it.isMarkedDamaged()
+        ? it.story() + " is damaged"
+        : Arrays.deepToString(
+            new Object[] {
+              it.story(), it.batches().toArray(), it.time(), it.fingerprint(), it.continues()
+            });
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.archive.Purges;
@@ -61,6 +62,10 @@ final class FollowedFolderTest {
     for (int length = whole.length; length >= first; length--) {
       Files.write(file, Arrays.copyOf(whole, length));
       rounds.add(checkedRound(dir));
+      try (var backup = new OpenBackup(dir)) {
+        backup.read(_ -> {}, _ -> {});
+        assertThat(backup.isCutShortByDamage()).isFalse();
+      }
     }
     assertThat(rounds).containsExactly(2, 1, 0);
   }
@@ -177,6 +182,37 @@ final class FollowedFolderTest {
     }
 
     assertThat(checkedRound(dir)).isZero();
+  }
+
+  @Test
+  void aFlippedBitInAnEarlyPartCostsOneStoryOrIsReported() throws Exception {
+    long from;
+    long to;
+    try (var folder = new FollowedFolder(dir, CHECKSUM, NEVER_MERGED)) {
+      folder.replace(this::nextWord);
+      from = Files.size(file);
+      folder.append(this::nextWord);
+      to = Files.size(file);
+      folder.append(writer -> {
+        writer.add(new BackupEntry("later", List.of()));
+        finish(writer, 2);
+      });
+    }
+    byte[] whole = Files.readAllBytes(file);
+    var outcomes = new TreeSet<String>();
+
+    for (int at = (int) from; at < to; at++) {
+      byte[] flipped = whole.clone();
+      flipped[at] ^= 1;
+      Files.write(file, flipped);
+      var stories = new TreeSet<String>();
+      try (var backup = new OpenBackup(dir)) {
+        backup.read(_ -> {}, it -> stories.add(it.story() + (it.isMarkedDamaged() ? "!" : "")));
+        outcomes.add(stories + (backup.isCutShortByDamage() ? " cut short" : ""));
+      }
+    }
+
+    assertThat(outcomes).containsOnly("[count, later]", "[count!, later]", "[count] cut short");
   }
 
   @Test

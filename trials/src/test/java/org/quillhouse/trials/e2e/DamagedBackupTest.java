@@ -2,23 +2,29 @@ package org.quillhouse.trials.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.delivery.DeliveryProgress;
 import org.quillhouse.node.delivery.DeliveryProgress.Checkpoint;
 import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.node.signoff.customer.FeedPlace;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
@@ -379,7 +385,8 @@ final class DamagedBackupTest {
     return cluster;
   }
 
-  /// Overwrites the form of each story's first batch, which follows its id and two numbers.
+  /// Overwrites the form of each story's first batch, which follows its id and two numbers, and
+  /// makes the story's checksum fit.
   private static void damage(Path file, String... stories) throws IOException {
     byte[] bytes;
     try (var in = new GZIPInputStream(Files.newInputStream(file))) {
@@ -390,6 +397,12 @@ final class DamagedBackupTest {
       int at = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(start);
       assertThat(at).as(story).isPositive();
       bytes[at + start.length() + 2 * Integer.BYTES] = 99;
+      var rest = new ByteArrayInputStream(bytes, at + 1, bytes.length);
+      var _ = BackupEntry.read(new DataInputStream(rest), Formats.BACKUP.newest());
+      int end = bytes.length - rest.available();
+      var checksum = new CRC32();
+      checksum.update(bytes, at, end - at);
+      ByteBuffer.wrap(bytes).putInt(end, (int) checksum.getValue());
     }
     try (var out = new GZIPOutputStream(Files.newOutputStream(file))) {
       out.write(bytes);
