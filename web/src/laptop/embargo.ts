@@ -45,14 +45,12 @@ export function embargoOf(history: History): {
 function conditionsIn(history: History): Map<string, string> {
   const notes = history.changesOf("embargo-note").filter(({ value }) => value.startsWith(FOLLOWS));
   const writes = notes.length === 0 ? [] : history.changesOf("put");
-  const ends = new Map(
-    writes
-      .filter((it) => it.number === 1)
-      .map((it) => [it.author, 1 + (it.stamp?.transactionSteps ?? 0)]),
-  );
+  const steps = new Set(writes.map(({ author, number }) => idOf(author, number)));
   return new Map(
     notes
-      .filter(({ author, number }) => number > 2 && number < (ends.get(author) ?? 0))
+      .filter(({ author, number }) =>
+        steps.has(idOf(author, history.transactionOf(author, number)?.from ?? number)),
+      )
       .map(({ author, number, value }) => [idOf(author, number - 1), value.slice(FOLLOWS.length)]),
   );
 }

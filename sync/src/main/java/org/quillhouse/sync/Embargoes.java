@@ -115,20 +115,18 @@ public final class Embargoes {
 
   /// What each change that has a condition must follow.
   private static Map<Id, String> conditionsAmong(List<Edit.Field> changes) {
-    var writes = new HashMap<Author, Integer>();
-    for (Edit.Field first : changes) {
-      if (PutField.beginsWrite(first)) {
-        writes.put(first.author(), first.number() + first.transactionSteps());
-      }
-    }
     var conditions = new HashMap<Id, String>();
-    for (Edit.Field note : changes) {
-      if (note.name().equals(NOTES)
-          && note.value().startsWith(FOLLOWS)
-          && note.number() > PutField.DECIDING_STEP + 1
-          && note.number() < writes.getOrDefault(note.author(), 0)) {
-        conditions.put(
-            new Id(note.author(), note.number() - 1), note.value().substring(FOLLOWS.length()));
+    // What began each author's latest write. An author's changes are in order.
+    var writes = new HashMap<Author, Edit>();
+    for (Edit.Field step : changes) {
+      if (PutField.isStep(step) && step.transactionSteps() > 0) {
+        writes.put(step.author(), step);
+      } else if (step.name().equals(NOTES) && step.value().startsWith(FOLLOWS)) {
+        Edit first = writes.get(step.author());
+        if (first != null && step.number() < first.number() + first.transactionSteps()) {
+          conditions.put(
+              new Id(step.author(), step.number() - 1), step.value().substring(FOLLOWS.length()));
+        }
       }
     }
     return conditions;

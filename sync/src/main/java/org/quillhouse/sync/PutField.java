@@ -1,26 +1,24 @@
 package org.quillhouse.sync;
 
 import java.util.List;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 
 /// The story's field in which scripts' writes leave the steps that are not text.
 ///
-/// Each write has an author of its own. Step 0 *opens* the write. Step 1 either begins its one
+/// A write's first step *opens* it. Its author's next step *decides* it: that either begins its one
 /// transaction, which has a *record* of the write, or *cancels* it. Only one content is ever saved
-/// under an id (R5), so a write that was cancelled can never land.
+/// under an id (R5), so a write that was cancelled can never land. A write is named by the id of
+/// its opening. An author makes one write at a time, all through one node.
 public final class PutField {
   public static final String NAME = "put";
-
-  /// The step that either begins a write's transaction or cancels the write.
-  public static final int DECIDING_STEP = 1;
 
   /// A node answers a write within this time, and the homes then cancel it (R22).
   public static final int WRITE_MILLIS = 30_000;
 
-  /// How an opening begins, unless it is empty. `PutPrecondition` reads it.
+  /// How an opening begins. `PutPrecondition` reads it.
   public static final String PRECONDITION = "replaces ";
 
   /// How the request in the record of a whole story's PUT begins.
@@ -38,19 +36,31 @@ public final class PutField {
     return edit instanceof Edit.Field field && field.name().equals(NAME);
   }
 
+  /// Releases up to 0.4.0 opened any write but a PUT with the empty value, under a new author.
+  public static boolean isOpening(Edit edit) {
+    return edit instanceof Edit.Field step
+        && step.name().equals(NAME)
+        && (step.value().startsWith(PRECONDITION)
+            || (step.number() == 0 && step.value().isEmpty()));
+  }
+
   /// It is the same wherever it is made, so two nodes may cancel one write.
-  public static Edit cancellationOf(Author write) {
-    return new Edit.Field(write, DECIDING_STEP, null, NAME, CANCELLED);
+  public static Edit cancellationOf(Id write) {
+    return new Edit.Field(write.author(), write.number() + 1, null, NAME, CANCELLED);
   }
 
   public static boolean isCancellation(Edit edit) {
-    return edit instanceof Edit.Field && edit.equals(cancellationOf(edit.author()));
+    return decidesWrite(edit) && edit.equals(cancellationOf(writeDecidedBy(edit)));
   }
 
-  /// Whether it begins or cancels a write. Two contents for this step are a race between nodes, and
-  /// no sign of a cloned laptop.
+  /// Whether an edit that begins a transaction, or stands alone, begins or cancels a write. Two
+  /// contents for this step are a race between nodes, and no sign of a cloned laptop.
   public static boolean decidesWrite(Edit edit) {
-    return isStep(edit) && edit.number() == DECIDING_STEP;
+    return isStep(edit) && edit.number() > 0 && !isOpening(edit);
+  }
+
+  public static Id writeDecidedBy(Edit step) {
+    return new Id(step.author(), step.number() - 1);
   }
 
   /// Whether it is the first step of a write's transaction.
@@ -70,9 +80,8 @@ public final class PutField {
   /// The openings of the writes that have neither landed nor been cancelled.
   public static List<Edit> undecidedIn(History story) {
     return story.version().stream()
-        .filter(count -> count.getValue() == DECIDING_STEP)
-        .map(count -> story.firstEditOf(count.getKey(), 0, DECIDING_STEP))
-        .filter(PutField::isStep)
+        .map(count -> story.firstEditOf(count.getKey(), count.getValue() - 1, count.getValue()))
+        .filter(PutField::isOpening)
         .toList();
   }
 

@@ -22,7 +22,7 @@ import org.quillhouse.text.order.Tombstones;
 import org.quillhouse.text.order.TreeWalk;
 
 /// One version of a history that no longer changes, such as a [History#frozen] one, from which a
-/// new author's edits can be worked out. Unlike a [Replica], it keeps the order of only the visible
+/// script's edits can be worked out. Unlike a [Replica], it keeps the order of only the visible
 /// text, so what has been deleted costs it one [TreeWalk] and nothing afterwards. It walks when it
 /// is first asked about a section. For one thread.
 public final class FrozenStory {
@@ -114,10 +114,10 @@ public final class FrozenStory {
     return ranges;
   }
 
-  /// The edit that would type `text` at `at` (R1), for an author who has no characters here.
+  /// The edit that would type `text` at `at` (R1), for an author who has no characters here. The
+  /// same place serves any other author, since it has no sibling in this version.
   public Edit.Insert draftInsert(Id first, Section section, int at, String text) {
     checkArgument(0 <= at && at <= length(section), "outside the text");
-    checkArgument(version.count(first.author()) == 0, "the author is not new");
     VisiblePieces visible = piecesOf(section);
     int index = visible.indexEndingAt(at);
     long below = at < visible.ends[index] ? visible.keyAt(index, at) : visible.firstBelow[index];

@@ -16,6 +16,7 @@ import org.quillhouse.text.TableCrossings;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 import tools.jackson.databind.JsonNode;
@@ -51,8 +52,8 @@ final class Acceptance implements ScriptWrite {
   }
 
   @Override
-  public Author author() {
-    return planner.author();
+  public Id opening() {
+    return planner.opening();
   }
 
   @Override

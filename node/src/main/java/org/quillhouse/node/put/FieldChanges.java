@@ -124,17 +124,20 @@ record FieldChanges(JsonNode body) {
   static List<Edit> editsFor(
       List<Map.Entry<String, String>> wanted,
       History saved,
-      Author author,
+      Id opening,
       CausalStamp first,
       WriteRecord record) {
+    Author author = opening.author();
     var edits = new ArrayList<Edit>();
     CausalStamp whole = first.covering(1 + wanted.size());
-    edits.add(
-        new Edit.Field(author, PutField.DECIDING_STEP, whole, PutField.NAME, record.spelled()));
+    edits.add(new Edit.Field(author, opening.number() + 1, whole, PutField.NAME, record.spelled()));
     wanted.forEach(change -> {
       String name = change.getKey();
       List<Id> saw =
-          Stream.ofNullable(saved.field(name)).map(it -> new Id(it.author(), it.number())).toList();
+          Stream.ofNullable(saved.field(name))
+              .filter(it -> !it.author().equals(author))
+              .map(it -> new Id(it.author(), it.number()))
+              .toList();
       edits.add(
           new Edit.Field(
               author,

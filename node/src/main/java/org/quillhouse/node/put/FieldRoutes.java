@@ -1,6 +1,5 @@
 package org.quillhouse.node.put;
 
-import java.security.SecureRandom;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.http.ApiRequest;
@@ -13,7 +12,6 @@ import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.TextSnapshot;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.history.History;
 import tools.jackson.databind.JsonNode;
 
@@ -22,9 +20,11 @@ final class FieldRoutes {
   private final NodeWriteTarget.Ports ports;
   private final MemoryLoans loans;
   private final EmbargoClock clock;
-  private final SecureRandom random = new SecureRandom();
+  private final ScriptAuthors authors;
 
-  FieldRoutes(NodeWriteTarget.Ports ports, MemoryLoans loans, EmbargoClock clock) {
+  FieldRoutes(
+      NodeWriteTarget.Ports ports, MemoryLoans loans, EmbargoClock clock, ScriptAuthors authors) {
+    this.authors = authors;
     this.ports = ports;
     this.loans = loans;
     this.clock = clock;
@@ -42,16 +42,23 @@ final class FieldRoutes {
   }
 
   ApiResponse patch(ApiRequest request) throws InterruptedException {
+    var changes = new FieldChanges(request.json(JsonNode.class));
+    Conditions conditions = Conditions.of(request);
+    var writer = new ScriptAuthors.Writer(request.name("story"), request.user(), Part.FIELDS);
     var write =
         new FieldWrite(
-            new FieldChanges(request.json(JsonNode.class)),
-            Conditions.of(request),
-            new Author(request.user(), random.nextLong()),
+            changes,
+            conditions,
+            authors.take(writer),
             () -> request.may(UserAction.SIGN_OFF),
             clock,
             request.raw().arrivedNanos());
     try (var loan = loans.open(request.user())) {
-      TurnTaker.Done done = ports.turnsAt(Part.FIELDS, WriteCaller.of(request), loan).land(write);
+      TurnTaker.Done done =
+          ports
+              .turnsAt(
+                  Part.FIELDS, WriteCaller.of(request), loan, it -> authors.giveBack(writer, it))
+              .land(write);
       return answerWith(done.story(), done.count());
     }
   }

@@ -16,8 +16,8 @@ import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.TextSnapshot;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.History;
 
 /// One try of a PATCH of a story's fields. It changes the fields whose tag it has. With no tag it
@@ -28,7 +28,7 @@ import org.quillhouse.text.history.History;
 record FieldWrite(
     FieldChanges changes,
     Conditions conditions,
-    Author author,
+    Id opening,
     BooleanSupplier mayShorten,
     EmbargoClock clock,
     long arrivedNanos)
@@ -65,10 +65,10 @@ record FieldWrite(
     if (shortens) {
       wanted.putAll(Embargoes.conditionOn(Objects.requireNonNull(saved.field(Embargoes.FIELD))));
     }
-    CausalStamp stamp = log.nextStamp(Instant.now().getEpochSecond());
+    CausalStamp stamp = log.nextStamp(author(), Instant.now().getEpochSecond());
     var all = new ArrayList<>(wanted.entrySet());
     states.forEach(it -> all.add(Map.entry(StoryState.FIELD, it)));
-    return new Verdict.Change(FieldChanges.editsFor(all, saved, author, stamp, record()));
+    return new Verdict.Change(FieldChanges.editsFor(all, saved, opening, stamp, record()));
   }
 
   private WriteRecord record() {

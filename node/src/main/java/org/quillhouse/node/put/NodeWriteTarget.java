@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.HttpProblem;
@@ -19,6 +20,7 @@ import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.node.feature.WriteQuota;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.History;
 
 /// One request's story, as this node reaches it. It reads the node's own history and copies none.
@@ -43,10 +45,16 @@ final class NodeWriteTarget implements WriteTarget {
       WriteCounts counts,
       WriteQuota quota,
       SavedSignals signals) {
-    TurnTaker turnsAt(Part part, WriteCaller caller, MemoryLoans.Loan loan) {
+    TurnTaker turnsAt(
+        Part part, WriteCaller caller, MemoryLoans.Loan loan, Consumer<Id> onAuthorFree) {
       var target = new NodeWriteTarget(this, caller, part, loan);
       return new TurnTaker(
-          target, part, counts.cluster(), InstantSource.system(), WriteLog.TURNS_A_LEDGER);
+          target,
+          part,
+          counts.cluster(),
+          InstantSource.system(),
+          WriteLog.TURNS_A_LEDGER,
+          onAuthorFree);
     }
   }
 
@@ -87,14 +95,15 @@ final class NodeWriteTarget implements WriteTarget {
     boolean isOfImport = isOfImport(first);
     // Nobody can have cancelled a write that has not opened, and an import has only just read.
     History saved =
-        (first.number() == 0 || isOfImport) && lastRead != null ? lastRead : readSaved();
+        (PutField.isOpening(first) || isOfImport) && lastRead != null ? lastRead : readSaved();
     while (saved.count(first.author()) <= first.number()) {
       var session = new OfferSession(node.core(), node.acceptLaptop(), caller);
       Runnable signal = session::wake;
       node.signals().add(first.author(), signal);
       try (session) {
-        // A node takes a step only from a sender that has shown it the same earlier ones.
-        for (Edit earlier : saved.editsOf(first.author(), 0, first.number())) {
+        // A node takes a step only from a sender that has shown it the same opening.
+        int from = PutField.isOpening(first) ? first.number() : first.number() - 1;
+        for (Edit earlier : saved.editsOf(first.author(), from, first.number())) {
           session.offer(List.of(earlier), this::checkDeadline);
         }
         session.offer(transaction, this::checkDeadline);

@@ -7,8 +7,8 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.text.FrozenStory;
 import org.quillhouse.text.TextSnapshot;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
@@ -38,8 +38,8 @@ final class Patch implements ScriptWrite {
   }
 
   @Override
-  public Author author() {
-    return planner.author();
+  public Id opening() {
+    return planner.opening();
   }
 
   @Override

@@ -21,8 +21,8 @@ import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.format.Mark;
 import org.quillhouse.text.format.Restyle;
 
-/// Turns splices into one transaction by a new author. It neither changes the story nor copies it,
-/// so its memory depends on the change alone. Used once.
+/// Turns splices into one transaction. It neither changes the story nor copies it, so its memory
+/// depends on the change alone. Used once.
 ///
 /// The transaction begins with field changes whose stamps build on all of the story's version, and
 /// on nothing else. So the editor's review knows exactly which words the script had seen.
@@ -34,6 +34,7 @@ final class PlanBuilder {
   private final WriteRecord record;
   private final Section section;
   private final Author author;
+  private final int firstStep;
   private final long epochSeconds;
   private final PutMemory memory;
   private final List<Edit> edits = new ArrayList<>();
@@ -48,6 +49,7 @@ final class PlanBuilder {
     this.record = record;
     section = record.part().section();
     author = planner.author();
+    firstStep = planner.firstStep();
     epochSeconds = planner.epochSeconds();
     memory = planner.memory();
   }
@@ -118,7 +120,7 @@ final class PlanBuilder {
 
   /// The record comes last, so that it is later than every record which the write has seen.
   private void begin(int textSteps) {
-    List<Id> heads = story.heads();
+    List<Id> heads = story.heads().stream().filter(it -> !it.author().equals(author)).toList();
     int stamps = Math.max(1, Math.ceilDiv(heads.size(), CausalStamp.MAX_SAW));
     for (int index = 0; index < stamps; index++) {
       int from = index * CausalStamp.MAX_SAW;
@@ -180,6 +182,6 @@ final class PlanBuilder {
   }
 
   private int number() {
-    return edits.isEmpty() ? PutField.DECIDING_STEP : edits.getLast().end();
+    return edits.isEmpty() ? firstStep : edits.getLast().end();
   }
 }

@@ -3,7 +3,6 @@ package org.quillhouse.node.put;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
-import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Locale;
@@ -12,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,8 +38,8 @@ import org.quillhouse.sync.node.feature.SavedChanges;
 import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.node.feature.WriteQuota;
 import org.quillhouse.sync.node.replica.HeapBudget;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
 
 /// The HTTP routes with which a script writes a whole story, its text or its headline, and a user
@@ -74,7 +74,7 @@ public final class PutRoutes implements Feature {
   private final ConcurrencyLimit exports = new ConcurrencyLimit(32);
   private final WholeStoryRoutes wholeStories;
   private final MemoryLoans loans;
-  private final SecureRandom random = new SecureRandom();
+  private final ScriptAuthors authors = new ScriptAuthors();
   private final InstantSource clock = InstantSource.system();
 
   public PutRoutes(
@@ -91,7 +91,7 @@ public final class PutRoutes implements Feature {
     saved.listen(this::onSaved);
     long heapBytes = Heap.bytes();
     loans = new MemoryLoans(heapBudget, heapBytes, () -> System.nanoTime() / 1_000_000);
-    fieldRoutes = new FieldRoutes(ports, loans, embargoClock);
+    fieldRoutes = new FieldRoutes(ports, loans, embargoClock, authors);
     // With threads of its own, so that no sign-off waits behind an export.
     wholeStories =
         new WholeStoryRoutes(
@@ -107,7 +107,7 @@ public final class PutRoutes implements Feature {
         Route.get(FIELDS, UserAction.READ, fields.serving(fieldRoutes::get)),
         Route.patch(FIELDS, UserAction.EDIT, fields.serving(fieldRoutes::patch)),
         Route.put(text, UserAction.EDIT, replacing(Section.BODY)).taking(BodyLimits.TEXT_BYTES),
-        Route.patch(text, UserAction.EDIT, writing(Section.BODY, PutRoutes::patch))
+        Route.patch(text, UserAction.EDIT, rewriting(Section.BODY, PutRoutes::patch))
             .taking(BodyLimits.TEXT_BYTES),
         Route.post(
                 "/api/stories/{story}/acceptances",
@@ -154,7 +154,7 @@ public final class PutRoutes implements Feature {
   }
 
   private Route.Handler replacing(Section section) {
-    return writing(section, (request, planner, turns) -> put(section, request, planner, turns));
+    return rewriting(section, (request, planner, turns) -> put(section, request, planner, turns));
   }
 
   private Route.Handler writing(Section section, Handler handler) {
@@ -162,16 +162,45 @@ public final class PutRoutes implements Feature {
         request -> onOwnThread(() -> answer(request, WriteCaller.of(request), section, handler)));
   }
 
+  /// The same for a write that a robot may make again and again, and that so keeps its author.
+  private Route.Handler rewriting(Section section, Handler handler) {
+    return puts.serving(request ->
+        onOwnThread(() -> {
+          var writer =
+              new ScriptAuthors.Writer(request.name("story"), request.user(), Part.of(section));
+          return answer(
+              request,
+              WriteCaller.of(request),
+              section,
+              handler,
+              authors.take(writer),
+              it -> authors.giveBack(writer, it));
+        }));
+  }
+
+  /// An import and an acceptance are known by their authors, so each has its own.
   private ApiResponse answer(
       ApiRequest request, WriteCaller caller, Section section, Handler handler)
+      throws InterruptedException {
+    return answer(request, caller, section, handler, authors.fresh(request.user()), _ -> {});
+  }
+
+  private ApiResponse answer(
+      ApiRequest request,
+      WriteCaller caller,
+      Section section,
+      Handler handler,
+      Id opening,
+      Consumer<Id> onAuthorFree)
       throws InterruptedException {
     try (var loan = loans.open(request.user())) {
       var planner =
           new Planner(
-              new Author(request.user(), random.nextLong()),
+              opening,
               clock.instant().getEpochSecond(),
               new PutMemory(request.body().length, loan::growTo));
-      return handler.answer(request, planner, ports.turnsAt(Part.of(section), caller, loan));
+      return handler.answer(
+          request, planner, ports.turnsAt(Part.of(section), caller, loan, onAuthorFree));
     }
   }
 

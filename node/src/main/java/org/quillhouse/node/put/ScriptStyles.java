@@ -9,8 +9,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quillhouse.text.TextSnapshot;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.format.FormattedText;
 import org.quillhouse.text.format.MarkPlacement;
 import org.quillhouse.text.format.Restyle;
@@ -33,8 +33,8 @@ record ScriptStyles(List<Splice> splices, List<Restyle> restyles) {
   private static final int BYTES_A_LINE_AND_STYLE = 200;
 
   /// @param isGuessed whether the splices come from a [TextDiff]
-  static ScriptStyles of(
-      TextSnapshot story, List<Splice> inStory, boolean isGuessed, Author writer) {
+  /// @param unused an id from which on the story has none
+  static ScriptStyles of(TextSnapshot story, List<Splice> inStory, boolean isGuessed, Id unused) {
     List<Edit.Field> marks = FormattedText.marksIn(story);
     if (marks.isEmpty() || inStory.isEmpty()) {
       return new ScriptStyles(inStory, List.of());
@@ -87,7 +87,7 @@ record ScriptStyles(List<Splice> splices, List<Restyle> restyles) {
         .forEach(wanted::takeOff);
 
     List<Restyle> placed =
-        MarkPlacement.of(marks, it -> SplicedText.visit(reserved, splices, writer, it));
+        MarkPlacement.of(marks, it -> SplicedText.visit(reserved, splices, unused, it));
     List<Span> unaided = FormattedText.of(spliced.text(), touched.narrow(placed), reserved).spans();
     var restyles = new ArrayList<>(new StyledText(spliced.text(), unaided).changesTo(wanted));
     restyles.addAll(lines.changesFrom(unaided));

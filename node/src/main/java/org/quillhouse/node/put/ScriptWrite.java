@@ -6,6 +6,7 @@ import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 
@@ -25,8 +26,12 @@ sealed interface ScriptWrite permits Replacement, Patch, Acceptance, FieldWrite,
     record Change(List<Edit> plan) implements Verdict {}
   }
 
-  /// It is new, and makes no other write.
-  Author author();
+  /// The id of its first step, which no other write has.
+  Id opening();
+
+  default Author author() {
+    return opening().author();
+  }
 
   /// The texts in which any key cancels this write.
   default Set<Section> replaces() {

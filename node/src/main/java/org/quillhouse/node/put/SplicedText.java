@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.quillhouse.text.TextSnapshot;
-import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.IdRange;
 
 /// A text as some splices will leave it, and where each of its characters comes from.
@@ -70,27 +70,26 @@ final class SplicedText {
   }
 
   /// Visits the body as it will be. New words go straight after the character before them (R1).
+  ///
+  /// @param unused an id from which on the story has none, which stands for the new words
   static void visit(
-      TextSnapshot story,
-      List<Splice> splices,
-      Author writer,
-      TextSnapshot.CharactersVisitor visitor) {
-    var walk = new Walk(splices.reversed(), writer, visitor);
+      TextSnapshot story, List<Splice> splices, Id unused, TextSnapshot.CharactersVisitor visitor) {
+    var walk = new Walk(splices.reversed(), unused, visitor);
     walk.insertHere();
     story.visitBody(story.version()::count, walk);
   }
 
   private static final class Walk implements TextSnapshot.CharactersVisitor {
     private final List<Splice> splices;
-    private final Author writer;
+    private final Id unused;
     private final TextSnapshot.CharactersVisitor visitor;
     private int position;
     private int next;
     private int deletedUntil;
 
-    Walk(List<Splice> splices, Author writer, TextSnapshot.CharactersVisitor visitor) {
+    Walk(List<Splice> splices, Id unused, TextSnapshot.CharactersVisitor visitor) {
       this.splices = splices;
-      this.writer = writer;
+      this.unused = unused;
       this.visitor = visitor;
     }
 
@@ -124,7 +123,11 @@ final class SplicedText {
         Splice splice = splices.get(next++);
         deletedUntil = position + splice.deleted();
         if (!splice.inserted().isEmpty()) {
-          visitor.visit(new IdRange(writer, 0, splice.insertedLength()), true, splice::inserted);
+          visitor.visit(
+              new IdRange(
+                  unused.author(), unused.number(), unused.number() + splice.insertedLength()),
+              true,
+              splice::inserted);
         }
       }
     }

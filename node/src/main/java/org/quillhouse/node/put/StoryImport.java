@@ -51,8 +51,8 @@ final class StoryImport implements ScriptWrite {
   }
 
   @Override
-  public Author author() {
-    return planner.author();
+  public Id opening() {
+    return planner.opening();
   }
 
   @Override
@@ -130,13 +130,13 @@ final class StoryImport implements ScriptWrite {
       planner.memory().reserveForEdits(plan.size(), markUnits);
       add(number -> new Edit.Field(author, number, null, Mark.FIELD, mark));
     }
-    int steps = plan.getLast().end() - PutField.DECIDING_STEP;
+    int steps = plan.getLast().end() - planner.firstStep();
     if (length > Protocol.MAX_TRANSACTION_CHARACTERS) {
       throw new HttpProblem(413, "The text is too long: it may have at most 4,000,000 characters.");
     }
     CausalStamp stamp = new CausalStamp(planner.epochSeconds(), List.of()).covering(steps);
     plan.set(
-        0, new Edit.Field(author, PutField.DECIDING_STEP, stamp, PutField.NAME, record.spelled()));
+        0, new Edit.Field(author, planner.firstStep(), stamp, PutField.NAME, record.spelled()));
   }
 
   /// One mark serves a whole list or table.
@@ -166,6 +166,6 @@ final class StoryImport implements ScriptWrite {
     if (plan.size() == Protocol.MAX_TRANSACTION_RANGES) {
       throw new HttpProblem(413, "A story may have at most 300,000 formatted stretches.");
     }
-    plan.add(step.apply(plan.isEmpty() ? PutField.DECIDING_STEP : plan.getLast().end()));
+    plan.add(step.apply(plan.isEmpty() ? planner.firstStep() : plan.getLast().end()));
   }
 }

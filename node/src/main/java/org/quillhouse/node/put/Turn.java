@@ -3,6 +3,7 @@ package org.quillhouse.node.put;
 import java.util.List;
 import org.quillhouse.sync.ledger.Ledger;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Id;
 
 /// An entry in a ledger of one [Part]'s turns.
 sealed interface Turn {
@@ -11,13 +12,15 @@ sealed interface Turn {
 
   String spelled();
 
-  /// The write by `author` goes next, and is stored in the story.
+  /// The write that opens with the step `write` goes next, and is stored in the story.
   ///
   /// @param untilMillis the time of day until which others wait for the write before they cancel it
-  record Taken(long cluster, long untilMillis, Author author) implements Turn {
+  record Taken(long cluster, long untilMillis, Id write) implements Turn {
     @Override
     public String spelled() {
-      return cluster + " " + untilMillis + " " + author.nonce() + " " + author.user();
+      Author author = write.author();
+      String step = write.number() == 0 ? "" : ":" + write.number();
+      return cluster + " " + untilMillis + " " + author.nonce() + step + " " + author.user();
     }
   }
 
@@ -55,9 +58,12 @@ sealed interface Turn {
           words[6]);
     }
     String[] words = entry.split(" ", 4);
+    String[] id = words[2].split(":", 2);
     return new Taken(
         Long.parseLong(words[0]),
         Long.parseLong(words[1]),
-        new Author(words[3], Long.parseLong(words[2])));
+        new Id(
+            new Author(words[3], Long.parseLong(id[0])),
+            id.length == 1 ? 0 : Integer.parseInt(id[1])));
   }
 }

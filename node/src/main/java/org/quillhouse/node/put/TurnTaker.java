@@ -3,14 +3,15 @@ package org.quillhouse.node.put;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.put.ScriptWrite.Verdict;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.node.env.PutPrecondition;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.History;
 
 /// Lands one script's write, by one rule: **a write is judged and sent in a turn of its own, which
@@ -20,7 +21,7 @@ import org.quillhouse.text.history.History;
 /// The turns are agreed in a ledger. A write that is slow over its turn is cancelled by the next,
 /// as [PutField] explains, or else by the homes (R22). Clocks decide only when that happens, and
 /// never an answer. Typing takes no turns. It merges with a PATCH, and cancels a PUT that it
-/// overtakes.
+/// overtakes. It is used once.
 final class TurnTaker {
   /// Cancelling a write that is on its way is safe, but costs a dispute between the homes.
   private static final int LEAST_TURN_MILLIS = 3_000;
@@ -47,9 +48,19 @@ final class TurnTaker {
   private final long cluster;
   private final InstantSource clock;
   private final int turnsALedger;
+  private final Consumer<Id> onAuthorFree;
+  private boolean hasOpened;
 
   /// @param turnsALedger [WriteLog#TURNS_A_LEDGER], but for tests
-  TurnTaker(WriteTarget target, Part part, long cluster, InstantSource clock, int turnsALedger) {
+  /// @param onAuthorFree is given the author's next step, if the write has landed or never opened
+  TurnTaker(
+      WriteTarget target,
+      Part part,
+      long cluster,
+      InstantSource clock,
+      int turnsALedger,
+      Consumer<Id> onAuthorFree) {
+    this.onAuthorFree = onAuthorFree;
     this.target = target;
     this.part = part;
     this.cluster = cluster;
@@ -59,12 +70,23 @@ final class TurnTaker {
 
   /// @throws HttpProblem if it is refused, or with status 503 if it is not known to have landed
   Done land(ScriptWrite write) throws InterruptedException {
-    while (true) {
-      Settled found = awaitSettled(write.author().user());
-      // Judged before its turn too, so that a write which is refused seldom leaves a trace.
-      Optional<Done> done = tryToLand(write, write.judge(found.story(), found.log()), found);
-      if (done.isPresent()) {
-        return done.get();
+    Settled found = awaitSettled(write.author().user());
+    int earlierSteps = write.opening().number();
+    if (earlierSteps > 0 && found.story().count(write.author()) != earlierSteps) {
+      throw HttpProblem.notNow("The story has been rebuilt since the last write. Send it again.");
+    }
+    try {
+      while (true) {
+        // Judged before its turn too, so that a write which is refused seldom leaves a trace.
+        Optional<Done> done = tryToLand(write, write.judge(found.story(), found.log()), found);
+        if (done.isPresent()) {
+          return done.get();
+        }
+        found = awaitSettled(write.author().user());
+      }
+    } finally {
+      if (!hasOpened) {
+        onAuthorFree.accept(write.opening());
       }
     }
   }
@@ -98,11 +120,11 @@ final class TurnTaker {
           ? Optional.of(new Done(false, found.story(), log.count().afterUnchanged()))
           : Optional.empty();
     }
-    if (found.story().count(write.author()) == 0) {
+    if (found.story().count(write.author()) == write.opening().number()) {
       open(write, found.story());
     }
     long millis = millisFor(planOf(verdict, write, log)) * (followsSlowWrite(found) ? BACK_OFF : 1);
-    var turn = new Turn.Taken(cluster, clock.millis() + millis, write.author());
+    var turn = new Turn.Taken(cluster, clock.millis() + millis, write.opening());
     return target.takeTurn(log.ledger(), log.lastTurn(), turn)
         ? Optional.of(useTurn(write, log))
         : Optional.empty();
@@ -111,48 +133,54 @@ final class TurnTaker {
   private List<Edit> planOf(Verdict verdict, ScriptWrite write, WriteLog log) {
     return switch (verdict) {
       case Verdict.Done _ -> List.of();
-      case Verdict.Change(List<Edit> plan) -> plan;
+      case Verdict.Change(List<Edit> plan) -> log.changingPlan(plan, turnsALedger);
       case Verdict.Unchanged(WriteRecord record) ->
-          log.unchangedPlan(record, turnsALedger, write.author(), clock.instant().getEpochSecond());
+          log.unchangedPlan(
+              record, turnsALedger, write.opening(), clock.instant().getEpochSecond());
     };
   }
 
   /// This step counts against its user's share of the story (R17), which so bounds the ledger too.
   private void open(ScriptWrite write, History story) throws InterruptedException {
+    hasOpened = true;
     var stamp = new CausalStamp(clock.instant().getEpochSecond(), List.of());
     String precondition = PutPrecondition.on(write.replaces(), story, target.lastLoss()).spelled();
-    target.offer(List.of(new Edit.Field(write.author(), 0, stamp, PutField.NAME, precondition)));
+    target.offer(
+        List.of(
+            new Edit.Field(
+                write.author(), write.opening().number(), stamp, PutField.NAME, precondition)));
   }
 
   /// @param log as it stays for the whole turn
   private Done useTurn(ScriptWrite write, WriteLog log) throws InterruptedException {
-    Author author = write.author();
+    Id own = write.opening();
     History story = awaitRivalsOf(write);
     boolean changes = false;
     try {
-      if (isUndecided(author, story)) {
+      if (isUndecided(own, story)) {
         Verdict verdict = write.judge(story, log);
         if (verdict instanceof Verdict.Done(WriteCount count)) {
-          cancel(author);
+          cancel(own);
           return new Done(false, story, count);
         }
         changes = verdict instanceof Verdict.Change;
         story = target.offer(planOf(verdict, write, log));
       }
     } catch (HttpProblem refusal) {
-      story = cancel(author);
-      if (!hasLanded(author, story)) {
+      story = cancel(own);
+      if (!hasLanded(own, story)) {
         throw refusal;
       }
     }
-    if (!hasLanded(author, story)) {
+    if (!hasLanded(own, story)) {
       // If a key overtook it, this refuses it.
-      Settled now = awaitSettled(author.user());
+      Settled now = awaitSettled(own.author().user());
       if (write.judge(now.story(), now.log()) instanceof Verdict.Done(WriteCount count)) {
         return new Done(false, now.story(), count);
       }
       throw HttpProblem.notNow("A key or another write went first. Send it again.");
     }
+    onAuthorFree.accept(new Id(own.author(), story.count(own.author())));
     return new Done(changes, story, log.count().afterRecord());
   }
 
@@ -164,10 +192,10 @@ final class TurnTaker {
     if (write.replaces().isEmpty()) {
       return story;
     }
-    Author own = write.author();
+    Id own = write.opening();
     long untilMillis = clock.millis() + LEAST_TURN_MILLIS;
     for (Edit opening : PutField.undecidedIn(story)) {
-      Author rival = opening.author();
+      var rival = new Id(opening.author(), opening.number());
       boolean isRival =
           PutPrecondition.in(opening)
               .filter(it -> !it.sections().isEmpty())
@@ -208,7 +236,7 @@ final class TurnTaker {
 
   private static boolean isOver(Turn turn, History story, WriteLog log) {
     return switch (turn) {
-      case Turn.Taken it -> story.count(it.author()) > PutField.DECIDING_STEP;
+      case Turn.Taken it -> story.count(it.write().author()) > it.write().number() + 1;
       case Turn.Unchanged it -> it.records() <= log.count().recorded();
     };
   }
@@ -217,9 +245,9 @@ final class TurnTaker {
   private History awaitEndOf(Turn.Taken turn) throws InterruptedException {
     long untilMillis = Math.min(turn.untilMillis(), clock.millis() + LONGEST_TURN_MILLIS);
     History story = target.read();
-    while (turn.cluster() == cluster && mayBeCancelled(turn.author(), story)) {
+    while (turn.cluster() == cluster && mayBeCancelled(turn.write(), story)) {
       if (clock.millis() >= untilMillis) {
-        return cancel(turn.author());
+        return cancel(turn.write());
       }
       target.pause();
       story = target.read();
@@ -228,14 +256,14 @@ final class TurnTaker {
   }
 
   /// A write from before a restore or a rebuild may have landed, and laptops then bring it back.
-  private boolean mayBeCancelled(Author write, History story) {
+  private boolean mayBeCancelled(Id write, History story) {
     return isUndecided(write, story)
-        && PutPrecondition.in(story.firstEditOf(write, 0, PutField.DECIDING_STEP))
+        && PutPrecondition.in(story.firstEditOf(write.author(), write.number(), write.number() + 1))
             .filter(it -> !target.lastLoss().isAfter(it.loss()))
             .isPresent();
   }
 
-  private History cancel(Author write) throws InterruptedException {
+  private History cancel(Id write) throws InterruptedException {
     return target.offer(List.of(PutField.cancellationOf(write)));
   }
 
@@ -246,19 +274,19 @@ final class TurnTaker {
     long agoMillis = clock.millis() - turn.untilMillis();
     return 0 <= agoMillis
         && agoMillis < LONGEST_TURN_MILLIS
-        && !hasLanded(turn.author(), found.story());
+        && !hasLanded(turn.write(), found.story());
   }
 
   private static long millisFor(List<Edit> plan) {
     return LEAST_TURN_MILLIS + plan.stream().mapToLong(Edit::weight).sum() / WEIGHT_PER_MILLI;
   }
 
-  private static boolean isUndecided(Author write, History story) {
-    return story.count(write) == PutField.DECIDING_STEP;
+  private static boolean isUndecided(Id write, History story) {
+    return story.count(write.author()) == write.number() + 1;
   }
 
-  private static boolean hasLanded(Author write, History story) {
-    return story.editsOf(write, PutField.DECIDING_STEP, PutField.DECIDING_STEP + 1).stream()
+  private static boolean hasLanded(Id write, History story) {
+    return story.editsOf(write.author(), write.number() + 1, write.number() + 2).stream()
         .anyMatch(step -> !PutField.isCancellation(step));
   }
 }

@@ -2,9 +2,11 @@ package org.quillhouse.node.put;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.sync.PutField;
+import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
@@ -18,13 +20,13 @@ import org.quillhouse.text.edit.Id;
 /// [Turn.Unchanged] in the ledger. One is recorded in the story in two cases:
 ///
 /// - The ledger is full, or is the part's first. The write then begins a new one. So no request
-///   reads a long ledger for them, and a GET reads none until a write has changed nothing.
+///   reads a long ledger, and a GET reads none while the first is in use.
 /// - Its user has no record since this ledger began. So the story shows which ledger can have a
 ///   user's latest write.
 ///
 /// Immutable, and made in O(field changes). See journal/decisions/every-write-counts.md.
 final class WriteLog {
-  /// Each write reads its ledger five times, and each new ledger costs one of the user's writes.
+  /// Each write reads its ledger five times, and each new ledger costs a step in the story.
   static final int TURNS_A_LEDGER = 256;
 
   /// @param count what the write left
@@ -124,23 +126,46 @@ final class WriteLog {
   }
 
   /// The transaction that records it otherwise.
-  List<Edit> unchangedPlan(WriteRecord write, int turnsALedger, Author author, long epochSeconds) {
-    int first = PutField.DECIDING_STEP;
+  List<Edit> unchangedPlan(WriteRecord write, int turnsALedger, Id opening, long epochSeconds) {
+    Author author = opening.author();
+    int first = opening.number() + 1;
     if (!needsNewLedger(turnsALedger)) {
       return List.of(
-          new Edit.Field(author, first, nextStamp(epochSeconds), PutField.NAME, write.spelled()));
+          new Edit.Field(
+              author, first, nextStamp(author, epochSeconds), PutField.NAME, write.spelled()));
     }
-    CausalStamp both = nextStamp(epochSeconds).covering(2);
+    CausalStamp both = nextStamp(author, epochSeconds).covering(2);
     return List.of(
         new Edit.Field(author, first, both, PutField.NAME, PutField.newLedger(part.spelled())),
         new Edit.Field(author, first + 1, null, PutField.NAME, write.spelled()));
   }
 
+  /// `plan`, which changes something, and which also begins a new ledger if this one is full.
+  List<Edit> changingPlan(List<Edit> plan, int turnsALedger) {
+    if (turns.size() < turnsALedger || plan.size() >= Protocol.MAX_TRANSACTION_RANGES) {
+      return plan;
+    }
+    var first = (Edit.Field) plan.getFirst();
+    int end = plan.getLast().end();
+    CausalStamp stamp = Objects.requireNonNull(first.stamp()).covering(end + 1 - first.number());
+    var longer = new ArrayList<>(plan);
+    longer.set(
+        0, new Edit.Field(first.author(), first.number(), stamp, first.name(), first.value()));
+    longer.add(
+        new Edit.Field(
+            first.author(), end, null, PutField.NAME, PutField.newLedger(part.spelled())));
+    return longer;
+  }
+
   /// Puts a step after all of the part's records.
-  CausalStamp nextStamp(long epochSeconds) {
+  CausalStamp nextStamp(Author author, long epochSeconds) {
     return new CausalStamp(
         epochSeconds,
-        records.reversed().stream().limit(1).map(it -> new Id(it.author(), it.number())).toList());
+        records.reversed().stream()
+            .limit(1)
+            .filter(it -> !it.author().equals(author))
+            .map(it -> new Id(it.author(), it.number()))
+            .toList());
   }
 
   private boolean needsNewLedger(int turnsALedger) {

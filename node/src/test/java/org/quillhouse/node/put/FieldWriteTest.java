@@ -57,9 +57,7 @@ class FieldWriteTest {
       assertThat(set("{'urgency':'1'}", tag)).isEqualTo(412);
     }
 
-    assertThat(desk.story.history().version().counts())
-        .as("two changes, and two new ledgers")
-        .hasSize(4);
+    assertThat(desk.openings()).as("two changes, and two new ledgers").hasSize(4);
     assertThat(set("{'urgency':'1'}", desk.fieldsTag())).isEqualTo(200);
   }
 

@@ -7,7 +7,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.quillhouse.node.api.VersionName;
 import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.config.Json;
@@ -18,9 +20,11 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.RacingRequests.Calls;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.node.env.LossStamp;
+import org.quillhouse.sync.node.env.PutPrecondition;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 
@@ -36,6 +40,7 @@ final class MemoryTarget {
   LossStamp lastLoss = LossStamp.NONE;
   Runnable duringPause = () -> {};
   Runnable beforePlan = () -> {};
+  private final Map<Map.Entry<String, Part>, Id> freeAuthors = new ConcurrentHashMap<>();
   private int writes;
 
   History read() {
@@ -63,6 +68,11 @@ final class MemoryTarget {
     }
   }
 
+  /// The first step of each write that is in the story.
+  List<Edit.Field> openings() {
+    return read().fieldChanges().stream().filter(PutField::isOpening).toList();
+  }
+
   String tag() {
     return logOf(Part.BODY, "", read(), Calls.DIRECT).count().tag(TextHash.sha256(story.text()));
   }
@@ -81,13 +91,19 @@ final class MemoryTarget {
     return new Planner(new Author(user, ++writes), 0, new PutMemory(0, _ -> {}));
   }
 
+  /// As a node does, it gives a user's next write the author of the last.
+  private Planner robotsPlanner(String user, Part part) {
+    Id next = freeAuthors.remove(Map.entry(user, part));
+    return next == null ? plannerFor(user) : new Planner(next, 0, new PutMemory(0, _ -> {}));
+  }
+
   Replacement put(String user, String text, String... ifMatch) {
     var conditions = new Conditions(List.of(ifMatch), List.of());
-    return new Replacement(Section.BODY, text, conditions, false, plannerFor(user));
+    return new Replacement(Section.BODY, text, conditions, false, robotsPlanner(user, Part.BODY));
   }
 
   Patch patch(String user, String version, Splice... changes) {
-    return new Patch(new PatchBody(version, List.of(changes)), plannerFor(user));
+    return new Patch(new PatchBody(version, List.of(changes)), robotsPlanner(user, Part.BODY));
   }
 
   /// @param json with apostrophes in place of quotation marks
@@ -95,7 +111,7 @@ final class MemoryTarget {
     return new FieldWrite(
         new FieldChanges(Json.MAPPER.readTree(json.replace('\'', '"'))),
         new Conditions(List.of(ifMatch), List.of()),
-        plannerFor(user).author(),
+        robotsPlanner(user, Part.FIELDS).opening(),
         () -> true,
         new EmbargoClock(() -> 0, () -> 0, () -> {}),
         0);
@@ -114,9 +130,13 @@ final class MemoryTarget {
   /// Returns the plan, which nobody has been sent.
   List<Edit> takeTurnAndDie(ScriptWrite write, long cluster, long untilMillis) {
     List<Edit> plan = planOf(write);
-    offer(List.of(new Edit.Field(write.author(), 0, null, PutField.NAME, "")));
+    String opening = new PutPrecondition(Set.of(), 0, lastLoss).spelled();
+    offer(
+        List.of(
+            new Edit.Field(
+                write.author(), write.opening().number(), null, PutField.NAME, opening)));
     int ledger = logOf(partOf(write), "", read(), Calls.DIRECT).ledger();
-    turns(partOf(write), ledger).add(new Turn.Taken(cluster, untilMillis, write.author()));
+    turns(partOf(write), ledger).add(new Turn.Taken(cluster, untilMillis, write.opening()));
     return plan;
   }
 
@@ -137,7 +157,18 @@ final class MemoryTarget {
     Part part = partOf(write);
     InstantSource clock = () -> Instant.ofEpochMilli(nowMillis);
     try {
-      var turns = new TurnTaker(new Through(part, calls), part, CLUSTER, clock, turnsALedger);
+      var turns =
+          new TurnTaker(
+              new Through(part, calls),
+              part,
+              CLUSTER,
+              clock,
+              turnsALedger,
+              next -> {
+                if (!(write instanceof StoryImport || write instanceof Acceptance)) {
+                  freeAuthors.put(Map.entry(next.author().user(), part), next);
+                }
+              });
       return write instanceof StoryImport whole
           ? new TurnTaker.Done(turns.create(whole), read(), new WriteCount(1, 0))
           : turns.land(write);

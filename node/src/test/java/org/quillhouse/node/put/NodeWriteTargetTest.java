@@ -85,7 +85,7 @@ class NodeWriteTargetTest {
         new StoryImport(
             NinjsReader.read(item, _ -> {}).story(), List.of(), desk.plannerFor("robot"));
     try (var loan = new MemoryLoans(new HeapBudget(HEAP_BYTES), HEAP_BYTES, () -> 0).open("")) {
-      return ports.turnsAt(Part.BODY, caller, loan).create(write);
+      return ports.turnsAt(Part.BODY, caller, loan, _ -> {}).create(write);
     }
   }
 
@@ -121,7 +121,7 @@ class NodeWriteTargetTest {
       if (RequestCodec.decode(message) instanceof Request.Offer offer) {
         List<Edit> edits = Batch.decode(offer.batch(), Integer.MAX_VALUE);
         if (isCancelledFirst && PutField.isImport(edits.getFirst())) {
-          desk.offer(List.of(PutField.cancellationOf(edits.getFirst().author())));
+          desk.offer(List.of(PutField.cancellationOf(PutField.writeDecidedBy(edits.getFirst()))));
         }
         desk.offer(edits);
         signals.onSaved("toll", edits);

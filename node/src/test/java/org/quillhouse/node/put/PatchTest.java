@@ -141,9 +141,7 @@ class PatchTest {
     }
 
     assertThat(toll.story.text()).isEqualTo("Dead: 12");
-    assertThat(toll.story.history().version().counts())
-        .as("the PUT, and two new ledgers")
-        .hasSize(3);
+    assertThat(toll.openings()).as("the PUT, and two new ledgers").hasSize(3);
     assertThat(toll.statusOf(toll.patch("robot", toll.version(), change))).isEqualTo(200);
   }
 

@@ -146,7 +146,7 @@ class ReplacementTest {
       assertThat(put("robot", "Dead: 12", desk.tag())).isEqualTo(200);
     }
 
-    assertThat(desk.story.history().version().counts())
+    assertThat(desk.openings())
         .as("the first PUT, and one of 900 repeats for each user of each of four ledgers")
         .hasSize(8);
     assertThat(desk.ledgers.values())

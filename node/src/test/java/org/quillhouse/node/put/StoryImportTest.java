@@ -26,6 +26,7 @@ import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.format.FormattedText;
 import org.quillhouse.text.format.Html;
@@ -116,7 +117,8 @@ class StoryImportTest {
 
     desk.statusOf(importOf(TOLL));
 
-    assertThat(desk.read().editsOf(ANA, 1, 2)).containsExactly(PutField.cancellationOf(ANA));
+    assertThat(desk.read().editsOf(ANA, 1, 2))
+        .containsExactly(PutField.cancellationOf(new Id(ANA, 0)));
   }
 
   @Test

@@ -33,6 +33,27 @@ class TurnTakerTest {
   private record Put(String user, int named, String tag, String text) {}
 
   @Test
+  void aRobotsWritesAddNoAuthorsAndNeverReadALongLedger() {
+    desk.turnsALedger = 8;
+    desk.statusOf(desk.put("robot", "Dead: 100"));
+    for (int dead = 101; dead < 200; dead++) {
+      String tag = desk.tag();
+      ScriptWrite write =
+          dead % 2 == 0
+              ? desk.put("robot", "Dead: " + dead, tag)
+              : desk.patch("robot", desk.version(), new Splice(6, 3, "" + dead));
+      assertThat(desk.statusOf(write)).isEqualTo(200);
+      assertThat(desk.statusOf(desk.put("robot", "Dead: 0", tag))).isEqualTo(412);
+      assertThat(desk.story.text()).isEqualTo("Dead: " + dead);
+    }
+
+    assertThat(desk.read().version().size()).isEqualTo(1);
+    assertThat(desk.ledgers.get(Part.BODY))
+        .hasSizeGreaterThan(9)
+        .allSatisfy((_, turns) -> assertThat(turns).hasSizeLessThanOrEqualTo(9));
+  }
+
+  @Test
   void theNextWriteDoesNotCancelOneThatARebuildMayHaveLost() {
     desk.statusOf(desk.put("robot", "Dead: 12"));
     Replacement lost = desk.put("robot", "Dead: 13", desk.tag());
@@ -83,13 +104,14 @@ class TurnTakerTest {
     desk.beforePlan =
         () -> {
           desk.story.insert(new Author("ana", 1), 0, "Not ", 0);
-          desk.offer(List.of(PutField.cancellationOf(put.author())));
+          desk.offer(List.of(PutField.cancellationOf(put.opening())));
         };
 
     assertThat(desk.statusOf(put)).isEqualTo(412);
 
     assertThat(desk.story.text()).isEqualTo("Not Dead: 12");
-    assertThat(PutPrecondition.in(desk.read().firstEditOf(put.author(), 0, 1)))
+    int opening = put.opening().number();
+    assertThat(PutPrecondition.in(desk.read().firstEditOf(put.author(), opening, opening + 1)))
         .contains(new PutPrecondition(Set.of(Section.BODY), 8, LossStamp.NONE));
   }
 

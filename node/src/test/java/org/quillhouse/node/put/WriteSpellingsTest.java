@@ -12,6 +12,7 @@ import org.quillhouse.node.api.VersionName;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.Version;
 
 class WriteSpellingsTest {
@@ -26,7 +27,10 @@ class WriteSpellingsTest {
       String request = WriteRecord.hashOfRequest(Stream.of("" + seed));
       List<Turn> turns =
           List.of(
-              new Turn.Taken(random.nextLong(), seed, new Author(user, random.nextLong())),
+              new Turn.Taken(
+                  random.nextLong(),
+                  seed,
+                  new Id(new Author(user, random.nextLong()), random.nextInt(3))),
               new Turn.Unchanged(
                   random.nextLong(),
                   seed,

@@ -95,8 +95,10 @@ public final class SectionSteps {
 
   private void countNewSteps(AuthorLog log) {
     Counted own = countedOf(log);
-    while (own.steps < log.count()) {
-      int span = log.spanOf(own.steps);
+    if (own.steps == log.count()) {
+      return;
+    }
+    for (int span = log.spanOf(own.steps); own.steps < log.count(); span++) {
       int end = Math.min(log.count(), log.end(span));
       if (log.isInsert(span)) {
         totals[sectionOf(log, span)] += end - own.steps;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.access.AccessPolicy;
@@ -49,6 +50,8 @@ final class DenseWrites {
   /// A write's transaction is larger than this, and a vote or a key is smaller.
   private static final int SMALL_BYTES = 1_000;
 
+  private static final int STEPS_A_WRITE = 3;
+
   private enum Act {
     WRITE,
     TYPE,
@@ -76,6 +79,7 @@ final class DenseWrites {
   private final Map<Author, History> puts = new LinkedHashMap<>();
 
   private final List<Author> keys = new ArrayList<>();
+  private @Nullable Author lastWriter;
   private int authors;
   private boolean hasLostADisk;
   private boolean isArchived;
@@ -157,29 +161,37 @@ final class DenseWrites {
     if (read.isEmpty()) {
       return;
     }
-    Author author = newAuthor();
+    History story = read.getFirst();
+    Author author =
+        lastWriter != null && story.count(lastWriter) == late.endOf(lastWriter) && !random.oneIn(4)
+            ? lastWriter
+            : newAuthor();
+    lastWriter = author;
+    int first = story.count(author);
     Set<Section> replaced = random.oneIn(3) ? Set.of() : Set.of(Section.BODY);
     var stamp = new CausalStamp(epochMillis() / 1000, List.of());
-    String precondition = PutPrecondition.on(replaced, read.getFirst(), LossStamp.NONE).spelled();
-    List<Edit> opening = List.of(new Edit.Field(author, 0, stamp, PutField.NAME, precondition));
+    String precondition = PutPrecondition.on(replaced, story, LossStamp.NONE).spelled();
+    List<Edit> opening = List.of(new Edit.Field(author, first, stamp, PutField.NAME, precondition));
     String record = PutField.recordPrefix(Section.BODY.fieldName()) + letters(2 * SMALL_BYTES);
     List<Edit> transaction =
         List.of(
-            new Edit.Field(author, 1, stamp.covering(2), PutField.NAME, record),
-            new Edit.Insert(author, 2, null, null, Side.RIGHT, "w"));
+            new Edit.Field(author, first + 1, stamp.covering(2), PutField.NAME, record),
+            new Edit.Insert(author, first + 2, null, null, Side.RIGHT, "w"));
     watch(transaction.getLast());
+    puts.remove(author);
     if (!replaced.isEmpty()) {
-      puts.put(author, read.getFirst());
+      puts.put(author, story);
       keys.stream().filter(late::isPublished).forEach(key -> onOvertaken(author, key));
     }
     scripts.offer(STORY, server, List.of(opening));
     world.time.runUntil(
-        () -> world.oracle.reference(STORY).published.containsKey(author), 300 * EventQueue.MILLI);
+        () -> world.oracle.reference(STORY).published.getOrDefault(author, 0) > first,
+        300 * EventQueue.MILLI);
     read.clear();
     server.read(STORY, result -> read.addAll(historyIn(result)));
     world.time.runUntil(() -> !read.isEmpty(), EventQueue.SECOND);
-    if (read.stream().anyMatch(it -> it.count(author) == 1)) {
-      closeWhenOverdue(author);
+    if (read.stream().anyMatch(it -> it.count(author) == first + 1)) {
+      closeWhenOverdue(author, first);
       send(server, List.of(opening, transaction));
     }
   }
@@ -201,18 +213,18 @@ final class DenseWrites {
   }
 
   /// A home that gets the opening late gives the write time of its own, and so does an empty disk.
-  private void closeWhenOverdue(Author write) {
+  private void closeWhenOverdue(Author write, int opening) {
     after(
         OVERDUE_MILLIS / 2,
         () -> {
-          if (homes().stream().allMatch(it -> stepsOn(it, write) > 0)) {
-            after(OVERDUE_MILLIS / 2, () -> closeUnlessADiskIsLost(write));
+          if (homes().stream().allMatch(it -> stepsOn(it, write) > opening)) {
+            after(OVERDUE_MILLIS / 2, () -> closeUnlessADiskIsLost(write, opening));
           }
         });
   }
 
-  private void closeUnlessADiskIsLost(Author write) {
-    if (!hasLostADisk) {
+  private void closeUnlessADiskIsLost(Author write, int opening) {
+    if (!hasLostADisk && late.endOf(write) == opening + STEPS_A_WRITE) {
       late.close(write, "30 s");
     }
   }

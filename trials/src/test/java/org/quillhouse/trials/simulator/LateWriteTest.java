@@ -207,7 +207,7 @@ class LateWriteTest {
 
     // A laptop, unlike a node, makes a refused write again under another author.
     assertThat(desk.replica().history().editsOf(WRITE, 1, 3))
-        .containsExactly(PutField.cancellationOf(WRITE));
+        .containsExactly(PutField.cancellationOf(new Id(WRITE, 0)));
     assertNoAlarm();
   }
 
@@ -302,7 +302,7 @@ class LateWriteTest {
     Runnable mend = cluster.cutOff(cluster.servers.getFirst());
 
     slow.take(planIn(slow));
-    next.take(List.of(PutField.cancellationOf(WRITE)));
+    next.take(List.of(PutField.cancellationOf(new Id(WRITE, 0))));
     cluster.pass(500);
     mend.run();
     cluster.pass(60_000);

@@ -13,6 +13,7 @@ import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 
 final class StoryScanTest {
   @Test
@@ -47,7 +48,7 @@ final class StoryScanTest {
                 PutField.recordPrefix("body") + "abc def",
                 100),
             replica.setField(loser, PutField.NAME, "", 200),
-            PutField.cancellationOf(loser),
+            PutField.cancellationOf(new Id(loser, 0)),
             replica.setField(waker, PutField.NAME, PutField.recordPrefix("body") + "woken ", 300));
     var entries = IntStream.range(0, edits.size()).mapToObj(i -> entry(i, edits.get(i)));
 

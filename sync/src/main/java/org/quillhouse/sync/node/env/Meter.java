@@ -20,7 +20,7 @@ public enum Meter {
   UPLOADS_BYTES("Parts of large edits waiting for the rest"),
   UNSAVED_BYTES("Edits applied and not yet saved"),
   UNWRITTEN_BYTES("Changes waiting for the disk"),
-  UNDECIDED_WRITES("Scripts' writes that have neither landed nor been cancelled"),
+  UNDECIDED_WRITES("Scripts' writes on this home that have neither landed nor been cancelled"),
   READS_WAITING("Opens and reads waiting to hear from two homes"),
   REPAIRS_WAITING("Stories known to differ from a peer's replica"),
   QUEUEING_DELAY_MILLIS("How long a laptop's message waits for its turn"),

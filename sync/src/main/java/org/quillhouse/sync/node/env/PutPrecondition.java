@@ -25,7 +25,7 @@ public record PutPrecondition(Set<Section> sections, long steps, LossStamp loss)
   private static final Pattern SPELLED =
       Pattern.compile(PutField.PRECONDITION + "([012]{0,3})" + HEX.repeat(3));
 
-  /// It is spelled as the empty string.
+  /// What an empty opening says.
   private static final PutPrecondition NONE = new PutPrecondition(Set.of(), 0, LossStamp.NONE);
 
   public static PutPrecondition on(Set<Section> sections, History story, LossStamp loss) {
@@ -35,7 +35,7 @@ public record PutPrecondition(Set<Section> sections, long steps, LossStamp loss)
 
   /// Empty unless the edit opens a write.
   public static Optional<PutPrecondition> in(Edit edit) {
-    if (!(edit instanceof Edit.Field step) || !PutField.isStep(step) || step.number() != 0) {
+    if (!(edit instanceof Edit.Field step) || !PutField.isOpening(step)) {
       return Optional.empty();
     } else if (step.value().isEmpty()) {
       return Optional.of(NONE);
@@ -57,14 +57,12 @@ public record PutPrecondition(Set<Section> sections, long steps, LossStamp loss)
   }
 
   public String spelled() {
-    return equals(NONE)
-        ? ""
-        : String.join(
-            " ",
-            PutField.PRECONDITION
-                + sections.stream().sorted().map(it -> "" + it.number()).collect(joining()),
-            Long.toHexString(steps),
-            Long.toHexString(loss.restore()),
-            Long.toHexString(loss.rebuild()));
+    return String.join(
+        " ",
+        PutField.PRECONDITION
+            + sections.stream().sorted().map(it -> "" + it.number()).collect(joining()),
+        Long.toHexString(steps),
+        Long.toHexString(loss.restore()),
+        Long.toHexString(loss.rebuild()));
   }
 }

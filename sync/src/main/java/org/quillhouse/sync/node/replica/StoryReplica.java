@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -164,6 +165,19 @@ public final class StoryReplica implements KnownSteps {
   public int count(Author author) {
     AuthorProgress progress = find(author);
     return progress == null ? 0 : progress.applied();
+  }
+
+  /// The author's last step, saved or not, or the unsaved edit that ends with it.
+  public Optional<Edit> lastStepOf(Author author) {
+    AuthorProgress progress = find(author);
+    if (progress == null || progress.applied() == 0) {
+      return Optional.empty();
+    }
+    int end = progress.applied();
+    return Optional.of(
+        end > progress.saved()
+            ? progress.at(end - 1).edit()
+            : saved.firstEditOf(author, end - 1, end));
   }
 
   /// As [History#count] of what is saved, with fewer reads of cold memory.

@@ -66,8 +66,10 @@ public final class UserShareLimits {
     if (byEditor && last.author().user().equals(AccessPolicy.ARCHIVE_USER)) {
       return null;
     }
-    // Other users' scripts wait for this step. An author that has been paid for has only one.
-    if (parts.edits().size() == 1 && PutField.isCancellation(last)) {
+    // Other users' scripts wait for this step. Its opening has been paid for.
+    if (parts.edits().size() == 1
+        && PutField.isCancellation(last)
+        && replica.lastStepOf(last.author()).filter(PutField::isOpening).isPresent()) {
       return null;
     }
     StoryUsageByUser.Account own = replica.usage().of(last.author().user());

@@ -258,9 +258,14 @@ public final class StorySaver {
     }
   }
 
+  /// The replica has been given edits, saved or not, of which this is the last.
+  public void onApplied(Edit last) {
+    undecidedWrites.onApplied(last);
+  }
+
   /// The replica has applied or saved more of `author`, which may free votes and held edits.
   public void onProgress(Author author) {
-    undecidedWrites.onProgress(replica.get(author));
+    undecidedWrites.onProgress(author);
     voter.resume();
     writeQuorum.onProgress(author);
     equivocations.onProgress(author);

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.node.copying.CopyRules;
@@ -19,6 +20,7 @@ import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.SectionSteps;
 
 /// One story's scripts' writes that have opened and are not decided (R22). **A node takes a write's
@@ -37,20 +39,26 @@ final class UndecidedWrites {
 
   private static final class Write {
     final AuthorProgress progress;
+    final int decidingStep;
     final PutPrecondition precondition;
     final long overdueAtMillis;
 
     /// Another home that has offered the transaction, and is still connected (R15).
     @Nullable EditSender holder;
 
-    Write(AuthorProgress progress, PutPrecondition precondition, long overdueAtMillis) {
+    Write(
+        AuthorProgress progress,
+        int decidingStep,
+        PutPrecondition precondition,
+        long overdueAtMillis) {
+      this.decidingStep = decidingStep;
       this.progress = progress;
       this.precondition = precondition;
       this.overdueAtMillis = overdueAtMillis;
     }
 
     boolean isOnlyOpened() {
-      return progress.applied() == PutField.DECIDING_STEP;
+      return progress.applied() == decidingStep;
     }
   }
 
@@ -70,23 +78,28 @@ final class UndecidedWrites {
     sync = followed.sync();
     copyRules = followed.copyRules();
     replica = story.replica();
-    replica.allProgress().forEach(it -> follow(it, 0));
+    replica.allProgress().forEach(this::findOnDisk);
+  }
+
+  /// @param last ends what the replica has just been given
+  void onApplied(Edit last) {
+    if (PutField.isOpening(last)) {
+      follow(last, LEAST_MILLIS);
+    }
   }
 
   /// The replica has applied, saved or dropped steps of this author.
-  void onProgress(AuthorProgress progress) {
-    follow(progress, LEAST_MILLIS);
+  void onProgress(Author author) {
+    Write write = writes.isEmpty() ? null : writes.get(author);
+    if (write != null && isOver(write)) {
+      remove(author);
+    }
   }
 
   /// @param first begins a transaction that is about to be admitted
   void onOffered(EditSender sender, Edit first) {
-    AuthorProgress progress = PutField.beginsWrite(first) ? replica.find(first.author()) : null;
-    if (progress == null) {
-      return;
-    }
-    onProgress(progress);
-    Write write = writes.get(progress.author);
-    if (write == null) {
+    Write write = PutField.beginsWrite(first) ? writes.get(first.author()) : null;
+    if (write == null || write.decidingStep != first.number()) {
       return;
     }
     // Another home has voted for what it offers, so a cancellation means a dispute. That is needed
@@ -136,7 +149,7 @@ final class UndecidedWrites {
   /// Called each second. A quarantine changes no author's progress.
   void sweep() {
     if (!writes.isEmpty()) {
-      List.copyOf(writes.values()).forEach(it -> onProgress(it.progress));
+      List.copyOf(writes.keySet()).forEach(this::onProgress);
     }
   }
 
@@ -147,36 +160,55 @@ final class UndecidedWrites {
   }
 
   void onDropped() {
-    context.meters().add(Meter.UNDECIDED_WRITES, -writes.size());
+    meter(-writes.size());
     writes = Collections.emptyMap();
   }
 
-  private void follow(AuthorProgress progress, int leastMillis) {
-    if (progress.saved() > PutField.DECIDING_STEP || isDroppedForGood(progress)) {
-      if (!writes.isEmpty() && writes.remove(progress.author) != null) {
-        context.meters().add(Meter.UNDECIDED_WRITES, -1);
-      }
-    } else if (!story.isDropped() && !writes.containsKey(progress.author)) {
-      Edit opening =
-          progress.saved() == 0
-              ? progress.next().edit()
-              : replica.saved().firstEditOf(progress.author, 0, PutField.DECIDING_STEP);
-      PutPrecondition.in(opening)
-          .filter(this::isOfPresentLoss)
-          .ifPresent(it -> add(new Write(progress, it, overdueAt(opening, leastMillis))));
+  /// Only an author's last write can be undecided, since a node opens the next once that is saved.
+  private void findOnDisk(AuthorProgress progress) {
+    int saved = progress.saved();
+    List<Edit> unsaved =
+        saved == progress.applied() ? List.of() : progress.unsavedUpTo(progress.applied());
+    Stream<Edit> lastSaved =
+        saved == 0
+            ? Stream.empty()
+            : Stream.of(replica.saved().firstEditOf(progress.author, saved - 1, saved));
+    Stream.concat(unsaved.reversed().stream(), lastSaved)
+        .filter(PutField::isOpening)
+        .findFirst()
+        .ifPresent(it -> follow(it, 0));
+  }
+
+  private void follow(Edit opening, int leastMillis) {
+    remove(opening.author());
+    PutPrecondition precondition = PutPrecondition.in(opening).orElse(null);
+    if (precondition != null && isOfPresentLoss(precondition) && !story.isDropped()) {
+      AuthorProgress progress = replica.get(opening.author());
+      writes = writes.isEmpty() ? new LinkedHashMap<>() : writes;
+      writes.put(
+          progress.author,
+          new Write(progress, opening.end(), precondition, overdueAt(opening, leastMillis)));
+      meter(1);
     }
   }
 
-  private boolean isDroppedForGood(AuthorProgress progress) {
-    return progress.applied() == 0
-        || (progress.applied() == PutField.DECIDING_STEP
-            && replica.quarantined().contains(progress.author));
+  private void remove(Author author) {
+    if (!writes.isEmpty() && writes.remove(author) != null) {
+      meter(-1);
+    }
   }
 
-  private void add(Write write) {
-    writes = writes.isEmpty() ? new LinkedHashMap<>() : writes;
-    writes.put(write.progress.author, write);
-    context.meters().add(Meter.UNDECIDED_WRITES, 1);
+  /// A guest is not told when the homes quarantine a write.
+  private void meter(int change) {
+    context.meters().add(Meter.UNDECIDED_WRITES, story.isHome() ? change : 0);
+  }
+
+  /// Whether it is decided, or this node will take only a decision that others have pledged.
+  private boolean isOver(Write write) {
+    AuthorProgress progress = write.progress;
+    return progress.saved() > write.decidingStep
+        || progress.applied() < write.decidingStep
+        || (write.isOnlyOpened() && replica.quarantined().contains(progress.author));
   }
 
   private boolean isOfPresentLoss(PutPrecondition precondition) {
@@ -213,7 +245,7 @@ final class UndecidedWrites {
       copyRules.refuseIfNeverSaved(author);
       return;
     }
-    Edit cancellation = PutField.cancellationOf(author);
+    Edit cancellation = PutField.cancellationOf(new Id(author, write.decidingStep - 1));
     replica.addUnsaved(cancellation, context.clock().nowMillis(), false);
     forwarder.forwardSoon(List.of(cancellation));
   }
@@ -223,8 +255,8 @@ final class UndecidedWrites {
     return !write.precondition.sections().isEmpty()
         && write.holder == null
         // A cancellation is one step, and a transaction that changes a text has more.
-        && progress.applied() > PutField.DECIDING_STEP + 1
-        && Math.max(progress.bound(), progress.ballot().withTwoVotes()) <= PutField.DECIDING_STEP;
+        && progress.applied() > write.decidingStep + 1
+        && Math.max(progress.bound(), progress.ballot().withTwoVotes()) <= write.decidingStep;
   }
 
   /// The steps that the PUT saw may be unsaved here, as after a restart, so all are counted.

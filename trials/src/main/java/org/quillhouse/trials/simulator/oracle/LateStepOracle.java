@@ -3,6 +3,7 @@ package org.quillhouse.trials.simulator.oracle;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public final class LateStepOracle {
     this.coverage = coverage;
   }
 
-  /// @param last ends all that its author will write, and further on than a cancellation would
+  /// @param last ends its author's latest edit, and further on than a cancellation would
   public void watch(Edit last) {
     watched.put(last.author(), new Watched(last));
   }
@@ -68,6 +69,11 @@ public final class LateStepOracle {
         close(author, reason);
       }
     });
+  }
+
+  /// Where the author's latest edit ends.
+  public int endOf(Author author) {
+    return Objects.requireNonNull(watched.get(author)).last.end();
   }
 
   public boolean isPublished(Author author) {
