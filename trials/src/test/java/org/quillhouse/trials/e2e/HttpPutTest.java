@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -29,6 +31,7 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Scripts that write over HTTP, to real nodes that pause and die. `UserLimitsTest` has the quotas.
 @Timeout(300)
@@ -104,15 +107,26 @@ class HttpPutTest {
     assertThat(LaptopUsers.savedText(cluster, n2, "blank")).isEmpty();
   }
 
-  /// A laptop sets the field, which is all that a PUT leaves if it gets no further.
+  /// A PUT that is too large for the story leaves only its opening and its cancellation.
   @Test
-  void norDoesAHomeShowACopyOfIt() throws InterruptedException {
-    try (LocalCluster own = LocalCluster.brief(3).start();
-        var users = new LaptopUsers(own, scratch)) {
+  void norDoesAHomeShowACopyOfIt() throws IOException, InterruptedException {
+    try (LocalCluster own = LocalCluster.brief(3).init()) {
+      for (Node node : own.nodes()) {
+        var config = (ObjectNode) Json.MAPPER.readTree(node.config());
+        config.putObject("limits").put("bytes_per_story", 20_000);
+        Files.writeString(node.config(), config.toString());
+        own.start(node);
+      }
+      own.awaitReady();
       Node home = own.node("n1");
-      users.startLaptop("ana", home, "planned");
-      users.laptops.call("ana", "field", "story", "planned", "name", "put", "value", "cancelled");
-      users.laptops.awaitSaved("ana", "planned", 1);
+      var put =
+          own.request(home, "/api/stories/planned/text")
+              .PUT(BodyPublishers.ofString("Dead: 12. ".repeat(5_000)));
+      String token = own.token("ana", "reporter");
+      Answer refusal = SignOffFixture.firstAnswer(() -> own.send(put.copy(), token).join());
+      assertThat(refusal.status()).isEqualTo(403);
+      eventually(
+          () -> assertThat(own.metric(home, "quillhouse_largest_story_authors")).isPositive());
       eventually(() -> assertThat(own.metric(home, "quillhouse_unwritten_bytes")).isZero());
 
       int status = SignOffFixture.firstAnswer(() -> own.localText(home, "planned")).status();
