@@ -47,9 +47,6 @@ public record AuditRoutes(
     StatementStore statements,
     SignOffsOf signOffs)
     implements Feature {
-  /// One user's changes make one entry for each stretch of this long.
-  private static final int CHANGE_SECONDS = 600;
-
   private static final String UNDATED = "at this time or later";
 
   /// @param silentNodes those that may have entries for an open story which are not yet saved
@@ -116,7 +113,10 @@ public record AuditRoutes(
   public static List<AuditEntry> entriesIn(History history) {
     var entries = new LinkedHashSet<AuditEntry>();
     Set<Author> authors = history.version().counts().keySet();
-    authors.forEach(author -> addChanges(history, author, entries));
+    var changes = new LinkedHashMap<String, ChangeTimes>();
+    authors.forEach(
+        it -> addChanges(history, it, changes.computeIfAbsent(it.user(), _ -> new ChangeTimes())));
+    changes.forEach((user, times) -> entries.addAll(times.linesOf(user)));
     Set<String> dated = entries.stream().map(AuditEntry::user).collect(Collectors.toSet());
     authors.stream()
         .map(Author::user)
@@ -160,15 +160,14 @@ public record AuditRoutes(
     return Names.attachedTo(story, "kept-audit");
   }
 
-  private static void addChanges(History history, Author author, Set<AuditEntry> entries) {
-    long lastSeconds = -CHANGE_SECONDS;
+  private static void addChanges(History history, Author author, ChangeTimes times) {
+    long lastSeconds = -ChangeTimes.STRETCH_SECONDS;
     for (int step = 0; step < history.count(author); ) {
       Edit edit = history.firstEditOf(author, step, history.count(author));
       long seconds = secondsOf(edit).orElse(lastSeconds);
-      if (Math.abs(seconds - lastSeconds) >= CHANGE_SECONDS) {
+      if (Math.abs(seconds - lastSeconds) >= ChangeTimes.STRETCH_SECONDS) {
         lastSeconds = seconds;
-        Instant at = Instant.ofEpochSecond(Math.min(lastSeconds, Instant.MAX.getEpochSecond()));
-        entries.add(new AuditEntry(at, author.user(), "change", ""));
+        times.add(seconds);
       }
       step = edit.end();
     }
