@@ -70,8 +70,9 @@ class UnawareNodeTest {
   }
 
   /// Their shards wait for an operator, so they never catch up, and what they answer is no news.
-  @Test
-  void aNodeWhoseFellowHomesHaveBothLostTheirDisksStillSavesTheStoriesOfOtherHomes() {
+  @ParameterizedTest(name = "its question is lost: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNodeWhoseFellowHomesHaveBothLostTheirDisksStillSavesTheStoriesOfOtherHomes(boolean isLost) {
     List<Placement> placements = server.node.shards().stream().map(ShardStatus::placement).toList();
     var shards = new Shards(placements.size());
     String id =
@@ -88,6 +89,11 @@ class UnawareNodeTest {
     cluster.pass(5_000);
 
     story.insert(0, "Not ");
+    if (isLost) {
+      List.copyOf(server.host.sockets).stream()
+          .filter(it -> !it.remote().isLaptop && !own.hasHome(it.remote().name))
+          .forEach(SimSocket::reset);
+    }
     cluster.pass(1_000);
 
     assertThat(story.unsaved()).isZero();

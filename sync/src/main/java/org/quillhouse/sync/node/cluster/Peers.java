@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
@@ -126,26 +127,28 @@ public final class Peers {
   /// homes come first, since a busy node has a packet for them anyway. If both have lost their
   /// disks, their answers are no news, and others are asked.
   private List<Peer> informants() {
-    boolean areBothEmpty =
-        informants.size() == 2
-            && informants.getFirst().mayKnowNothing()
-            && informants.getLast().mayKnowNothing();
-    if (areBothEmpty
-        || informants.size() < 2
+    if (informants.size() < 2
         || !informants.getFirst().isAnswering()
         || !informants.getLast().isAnswering()) {
-      informants =
-          Stream.concat(
-                  fellows().stream().map(this::get).toList().stream(), peers.values().stream())
-              .filter(Peer::isAnswering)
-              .distinct()
-              .sorted(
-                  Comparator.comparing((Peer it) -> !isInAnotherRack(it))
-                      .thenComparing(it -> areBothEmpty && it.mayKnowNothing()))
-              .limit(2)
-              .toList();
+      informants = firstTwoBy(_ -> false);
+    }
+    if (informants.size() == 2
+        && informants.getFirst().mayKnowNothing()
+        && informants.getLast().mayKnowNothing()) {
+      informants = firstTwoBy(Peer::mayKnowNothing);
     }
     return informants;
+  }
+
+  private List<Peer> firstTwoBy(Predicate<Peer> goesLast) {
+    return Stream.concat(
+            fellows().stream().map(this::get).toList().stream(), peers.values().stream())
+        .filter(Peer::isAnswering)
+        .distinct()
+        .sorted(
+            Comparator.comparing((Peer it) -> !isInAnotherRack(it)).thenComparing(goesLast::test))
+        .limit(2)
+        .toList();
   }
 
   public List<Member> members() {
