@@ -17,8 +17,9 @@ Testers found seven ways in which a plain paste put figures under the wrong part
 ## Where a clipboard does not say what it is
 
 - **Lines with no markup** may be a column or paragraphs. We first thought of telling them apart by counting words, which fails for Chinese and for "Liberal Democrats". So a bare line with a letter and no tab may fill empty cells, but replaces no other cell's words. That refuses a column of names that is pasted as plain text over old names.
-- **One bare value** may be a cell or some words for the caret. It is a cell if Sheets or our own copy says so, or if it is a figure that would run into the cell's words. So half a figure that is cut and pasted back replaces the cell, in plain sight. A sign or a unit can still be pasted beside a figure.
-- **Quotation marks around a line break** are a spreadsheet's, unless they hold a tab or only white space. Those may be ditto marks, and are refused.
+- **One bare value** may be a cell or some words for the caret. It is a cell if Sheets or our own copy says so, or if both it and the cell are bare figures, with no sign or unit. Any other two figures that would run together are refused, and all else is typed at the caret.
+  We first took any figure that would run into the cell's words for a cell. A tester then typed "-", pasted "3.2" and got "3.2", and lost the "bn" of "12bn" in the same way. That was a new wrong figure, made by this fix.
+- **Quotation marks around a line break** are a spreadsheet's, unless they hold a tab, or begin or end with the break. Those may be ditto marks, and are refused.
 - **Our own copy of whole rows with their line breaks** is still added, since that is how a row is moved. So is one that ends the story, which has no line break to take: overwriting a row there would be the worse mistake.
 
 ## What it costs

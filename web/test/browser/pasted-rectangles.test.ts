@@ -47,8 +47,8 @@ const CLIPBOARDS: Record<string, (block: Grid) => Record<string, string>> = {
   }),
   "HTML alone": (block) => ({ "text/html": tableOf(block) }),
   "Sheets, as plain text": (block) => ({
-    // With no line break at its end, an empty last cell of a column could not be told from none.
-    "text/plain": plainOf(block, "\n").replace(/\n$/, "\n\n"),
+    // With no line break at its end, neither a lone cell nor a column's empty last cell could be told.
+    "text/plain": plainOf(block, "\n").replace(/\n$|^\d+$/, "$&\n"),
   }),
   "plain text alone": (block) => ({ "text/plain": `${plainOf(block, "\r\n")}\r\n` }),
 };
@@ -109,6 +109,8 @@ test.each([
   ["two lines of prose", "", "A recount is on.\nMore at six.", "paragraphs"],
   ["prose below some cells", "", "1\t2\nSource: the count", "paragraphs"],
   ["quotation marks across cells", "", '1\t"\n2\t"', "read"],
+  ["ditto marks around a figure", "", '"\n5\n"', "read"],
+  ["a signed figure, just after another", "", "-3", "two figures"],
   ["only a line break", "", "\r\n", "no text"],
 ])("a clipboard with %s is refused in a table", async (_, html, plain, reason) => {
   const ana = await withTable();
@@ -125,6 +127,7 @@ test("a cell that is copied here, or a bare figure, replaces a cell, and other w
   await clickCell(ana, 1, 1);
   await ana.paste('"1\n2"');
   await hasRows(ROWS.replace("12,400", "1 / 2"));
+  await clickCell(ana, 2, 1);
   await ana.paste("999");
   await ana.paste(" (recount)");
   await clickCell(ana, 2, 2);
@@ -134,7 +137,28 @@ test("a cell that is copied here, or a bare figure, replaces a cell, and other w
   await clickCell(ana, 1, 0);
   await ana.press("ControlOrMeta+v");
 
-  await hasRows("Party|Votes|Share\nLib|999 (recount)|41.2\nCon|9,850|32.7%\nLib|4,120|13.7");
+  await hasRows("Party|Votes|Share\nLib|1 / 2|41.2\nCon|999 (recount)|32.7%\nLib|4,120|13.7");
+});
+
+test("a pasted figure keeps the sign, the unit and the words that its cell has", async () => {
+  const scenes = [
+    ["-", "3.2", ""],
+    ["EUR", "500", ""],
+    ["2019–", "2024", ""],
+    ["31", "(+3)", ""],
+    ["12", ".5", ""],
+    ["", "15", "bn"],
+    ["死者", "7", "人"],
+  ] as const;
+  const ana = await withTable(scenes.map(([before, , after]) => `a|${before}${after}`).join("\n"));
+  for (const [row, [, pasted, after]] of scenes.entries()) {
+    await clickCell(ana, row, 0);
+    await ana.press("End");
+    await ana.press("ArrowLeft", after.length);
+    await ana.paste(pasted);
+  }
+
+  await hasRows(scenes.map((parts) => `a|${parts.join("")}`).join("\n"));
 });
 
 test("whole rows that are copied here fill cells, unless their line break was copied too", async () => {

@@ -15,7 +15,10 @@ const OTHER_WORDS =
 const UNREADABLE = "Those cells could not be read for certain. Copy them from a spreadsheet.";
 const CUT_SHORT =
   "That copy seems to begin or end in the middle of a row. Copy whole rows, or one row.";
+const WOULD_JOIN =
+  "That would run two figures together. Select what it should replace, and paste again.";
 
+const BARE_FIGURE = /^\p{Nd}+([.,'’٫٬\p{Zs}]\p{Nd}+)*$/u;
 /** These break a line within a cell, and never end a row. */
 const SOFT_BREAK = /[\v\f\u0085\u2028\u2029]/g;
 
@@ -52,8 +55,7 @@ export function intoCells(
   if (table) return others.length > 0 ? OTHER_WORDS : cellsOfTable(table, spelled);
 
   const words = own ?? spelled;
-  if (!/[\t\r\n]/.test(words.text))
-    return caret && wouldRunOn(caret, words.text) ? { ...words, text: `${words.text}\n` } : words;
+  if (!/[\t\r\n]/.test(words.text)) return caret ? atCaret(caret, words) : words;
   const isOurs = data.types.some((type) => type.startsWith("application/x-quillhouse"));
   if (html === "" && !isOurs) return unquotedCells(words.text);
   const isProse = !words.text.includes("\t") || /<(p|li|table)\b/i.test(html);
@@ -99,7 +101,7 @@ function unquotedCells(plain: string): FormattedText | string {
   let isSure = true;
   const text = plain.replace(QUOTED_CELL, (cell, words: string) => {
     if (!/[\t\r\n]/.test(words)) return cell;
-    isSure &&= !words.includes("\t") && /\S/.test(words);
+    isSure &&= !words.includes("\t") && !/^[\r\n]|[\r\n]$/.test(words);
     return words
       .trim()
       .replaceAll('""', '"')
@@ -110,15 +112,14 @@ function unquotedCells(plain: string): FormattedText | string {
   return { text: /[\t\r\n]/.test(text) ? text.replace(/^\r?\n$/, "") : `${text}\n`, spans: [] };
 }
 
-/** Whether a figure would run into the cell's words. It is then taken for a cell. A sign or a unit may still be added. */
-function wouldRunOn({ before, after }: AroundCaret, words: string): boolean {
-  const joins = (left: string, right: string) => /\p{N}$/u.test(left) && /^\p{N}/u.test(right);
-  const isFigure = (text: string) => /^\P{L}*[^\p{L}\s]$/u.test(text);
-  const touchesWord = /\p{L}$/u.test(before) || /^\p{L}/u.test(after);
-  const wouldMerge = isFigure(before + after) || (touchesWord && isFigure(words));
-  return (
-    joins(before, words) ||
-    joins(words, after) ||
-    (wouldMerge && /\p{N}/u.test(words) && words === words.trim())
-  );
+/**
+ * One line with no mark of a cell is typed at the caret, so a sign or a unit that is there stays. Only a bare figure
+ * is taken for a cell, and only in a cell that is one too. Any other two figures that would run together are refused.
+ */
+function atCaret({ before, after }: AroundCaret, words: FormattedText): FormattedText | string {
+  if (BARE_FIGURE.test(before + after) && BARE_FIGURE.test(words.text))
+    return { ...words, text: `${words.text}\n` };
+  const joins = (left: string, right: string) =>
+    /\p{N}[%\p{L}]{0,2}$/u.test(left) && /^[-−+\p{Sc}]?\p{N}/u.test(right);
+  return joins(before, words.text) || joins(words.text, after) ? WOULD_JOIN : words;
 }
