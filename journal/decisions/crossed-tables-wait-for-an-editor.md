@@ -1,6 +1,6 @@
 # A table in which edits crossed waits for an editor
 
-A node refuses to sign off a table in which two unaware edits met in one row, or met a change of columns, until one editor's check names both. The rule lives only on the node, in `TableCrossings`, so it binds scripts too and has no twin to disagree with.
+A node refuses to sign off a table in which two unaware edits met in one row, or met a change of its headings or columns, until one editor's check names both. The rule lives only on the node, in `TableCrossings`, so it binds scripts too and has no twin to disagree with.
 
 ## The problem
 
@@ -25,14 +25,17 @@ The reviewer ran or estimated each on six cases: a deleted row with a new column
 
 | Of 3,000 seeds | Merges |
 | --- | --: |
-| Concurrent merges | 4,887 |
-| Wrong tables | 1,910 |
+| Concurrent merges | 4,714 |
+| Wrong tables | 2,108 |
 | Wrong tables that were not refused | 0 |
-| Right tables that were refused | 1,688 |
+| Right tables that were refused | 1,964 |
 
-Each of the three ways to cross was taken out in turn. The oracle then failed at seed 0 without rows, at seed 107 without columns, and at seed 1,466 without the bounding line breaks.
+Each of the first three ways to cross was taken out in turn, before the oracle changed headings. The oracle then failed at seed 0 without rows, at seed 107 without columns, and at seed 1,466 without the bounding line breaks.
 
 The prototype had no paragraphs beside its table. A digit at the last cell's end can land beyond a colleague's new line break, in a line with no tab, and so leave no step in its row. So the breaks that bound a table also cross with the lines beyond them.
+
+A tester then found that columns can change with no step on a tab. An editor swapped Votes and Seats by a paste while an offline reporter added a row, and 700 seats went out. So a step in the first row crosses every unaware step of the table,
+and a transaction that changes several rows crosses a new row, which covers a table whose first row is a title. The oracle had no such edit, and failed at seed 34 once it had. Seed 2,477 then showed that a colleague can add a row above the headings at the same time, so every row that was ever the first counts. The figures above include that edit.
 
 Writers who take turns are not refused, unless their stamps do not show it. A Java laptop that goes on from its own last key within ten seconds writes no stamp, which one seed of 55 met. Cards have the same limit.
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,9 +30,11 @@ import org.quillhouse.text.history.StampSearch;
 ///    other. Each is judged by the last step of its transaction.
 /// 2. A *column step* is a step on a tab, whose transaction touches no line break in that row or at
 ///    its ends.
-/// 3. Two unaware steps *cross* if both are in one row, which includes the line break before it.
-///    They also cross if one is a column step and the other is on any tab of that table, or if one
-///    is on a line break that bounds the table and the other is in the line beyond that.
+/// 3. Two unaware steps of a table *cross* in each of these cases:
+///    - Both are in one row, which includes the line break before it.
+///    - One is in a row that is or was the first, whose headings say what the other cells mean.
+///    - One is on a tab, and the other is a column step or its transaction changes several rows.
+///    - One is on a line break that bounds the table, and the other is in the line beyond that.
 /// 4. A crossing is *settled* if the checks of one author name both steps.
 ///
 /// The search is bounded. A table that it cannot finish is reported with all its steps, and needs
@@ -40,7 +43,7 @@ public final class TableCrossings {
   /// About a second's work, beyond what each step of a table is allowed for itself.
   private static final long WORK = 4_000_000;
 
-  private static final int WORK_A_TOUCH = 8;
+  private static final int WORK_A_TOUCH = 12;
 
   /// Says that an editor has read what these steps did.
   public record Check(Author by, List<IdRange> steps) {}
@@ -121,7 +124,7 @@ public final class TableCrossings {
     var crossings = new TableCrossings(story, List.of(), WORK);
     List<Touch> columnSteps =
         TableSteps.touching(story, from, to).stream()
-            .flatMap(table -> changesOfColumns(table).stream())
+            .flatMap(table -> crossings.changesOfColumns(table).stream())
             .toList();
     return story.frozenLogs().stream()
         .filter(log -> log.author.equals(step.author()) && step.number() < log.count())
@@ -131,21 +134,52 @@ public final class TableCrossings {
                 .anyMatch(it -> crossings.workLeft < 0 || !crossings.isShownBySearch(then, it)));
   }
 
-  /// The column steps of the headings, and of each transaction that has some in two rows. Any
+  /// The steps on the headings, and each transaction's column steps if it has some in two rows. Any
   /// others only pad or mend one row.
-  private static List<Touch> changesOfColumns(Table table) {
-    List<Touch> changes = new ArrayList<>();
+  private List<Touch> changesOfColumns(Table table) {
+    List<Touch> changes =
+        spanningRows(
+            table,
+            row -> {
+              List<Touch> steps = new ArrayList<>();
+              sortTabSteps(table, row, steps, new ArrayList<>());
+              return steps;
+            });
+    changes.addAll(onHeadings(table));
+    return changes;
+  }
+
+  /// The steps in each row that is older than all those above it.
+  private List<Touch> onHeadings(Table table) {
+    List<Touch> steps = new ArrayList<>();
+    int oldest = Integer.MAX_VALUE;
+    for (Line row : table.rows()) {
+      int made =
+          row.inside.stream()
+              .filter(Touch::isOnTab)
+              .mapToInt(it -> search.lamport(it.log(), it.last()))
+              .min()
+              .orElseThrow();
+      if (made < oldest) {
+        steps.addAll(row.inside);
+        oldest = made;
+      }
+    }
+    return steps;
+  }
+
+  /// Those of each row's steps whose transaction has such a step in an earlier row too.
+  private static List<Touch> spanningRows(Table table, IntFunction<List<Touch>> stepsOfRow) {
+    List<Touch> spanning = new ArrayList<>();
     Map<Long, Integer> firstRows = new HashMap<>();
     for (int row = 0; row < table.rows().size(); row++) {
-      List<Touch> steps = new ArrayList<>();
-      sortTabSteps(table, row, steps, new ArrayList<>());
-      for (Touch touch : steps) {
-        if (firstRows.merge(key(touch.log(), touch.last()), row, Math::min) < row || row == 0) {
-          changes.add(touch);
+      for (Touch touch : stepsOfRow.apply(row)) {
+        if (firstRows.merge(key(touch.log(), touch.last()), row, Math::min) < row) {
+          spanning.add(touch);
         }
       }
     }
-    return changes;
+    return spanning;
   }
 
   private Unsettled judge(Table table) {
@@ -167,10 +201,13 @@ public final class TableCrossings {
       cross(stepsOf(table.rows().get(row)).toList(), List.of(), crossed);
       sortTabSteps(table, row, columnSteps, onTabs);
     }
-    if (!columnSteps.isEmpty()) {
-      cross(columnSteps, onTabs, crossed);
-    }
+    columnSteps.addAll(spanningRows(table, row -> table.rows().get(row).inside));
+    cross(columnSteps, onTabs, crossed);
     Line first = table.rows().getFirst();
+    cross(
+        onHeadings(table),
+        table.rows().stream().flatMap(TableCrossings::stepsOf).toList(),
+        crossed);
     int rowsOnly = crossed.size();
     crossBeyond(first.opening, table.above(), crossed);
     int from = crossed.size() > rowsOnly ? table.above().from : table.from();
@@ -229,27 +266,32 @@ public final class TableCrossings {
 
   /// Adds to `crossed` both sides of each unsettled pair that is unaware, and has one of `pivots`.
   private void cross(List<Touch> pivots, List<Touch> others, Set<Action> crossed) {
-    List<Action> actions = actionsOf(pivots, others);
-    for (int index = 0; index < actions.size(); index++) {
-      Action action = actions.get(index);
-      action.hasSeenAllBefore = true;
+    List<Action> earlierActions = new ArrayList<>();
+    List<Action> earlierPivots = new ArrayList<>();
+    for (Action action : actionsOf(pivots, others)) {
+      List<Action> rivals = action.isPivot ? earlierActions : earlierPivots;
+      action.hasSeenAllBefore = action.isPivot;
       // Whoever has seen an author's step has seen that author's earlier ones.
       Set<Author> seen = new HashSet<>();
-      for (int before = index - 1; before >= 0 && --workLeft >= 0; before--) {
-        Action earlier = actions.get(before);
-        boolean isHarmless = !(action.isPivot || earlier.isPivot) || areSettled(action, earlier);
+      for (int before = rivals.size() - 1; before >= 0 && --workLeft >= 0; before--) {
+        Action earlier = rivals.get(before);
+        boolean isSettled = areSettled(action, earlier);
         if (seen.contains(earlier.log.author)
-            || (isHarmless ? areChained(action, earlier) : hadSeen(action, earlier))) {
+            || (isSettled ? areChained(action, earlier) : hadSeen(action, earlier))) {
           if (earlier.hasSeenAllBefore) {
             break;
           }
           seen.add(earlier.log.author);
         } else {
           action.hasSeenAllBefore = false;
-          if (!isHarmless) {
+          if (!isSettled) {
             crossed.addAll(List.of(action, earlier));
           }
         }
+      }
+      earlierActions.add(action);
+      if (action.isPivot) {
+        earlierPivots.add(action);
       }
     }
   }

@@ -88,9 +88,29 @@ class TableCrossingsTest {
 
   @Test
   void editsOfDifferentRowsOrOfProseDoNotCross() {
-    Replica story = merged("Top\na\t1\nb\t2\nEnd", new int[] {0, 7, 15}, new int[] {0, 11, 15});
+    Replica story =
+        merged("Top\nA\tB\na\t1\nb\t2\nEnd", new int[] {0, 11, 19}, new int[] {0, 15, 19});
 
     assertThat(refused(story)).isEmpty();
+  }
+
+  @Test
+  void aChangeOfAHeadingCrossesAFigureInAnyRow() {
+    assertThat(refused(merged("A\tB\na\t1\nb\t2", new int[] {3}, new int[] {11}))).isNotEmpty();
+  }
+
+  @Test
+  void oneChangeOfSeveralRowsCrossesANewRow() {
+    var ana = new Replica();
+    var ben = new Replica();
+    ben.apply(ana.insert(EVE, 0, "Title\t\nA\tB\na\t1", 0));
+    ana.beginTransaction(2);
+    ana.insert(keyOf("ana").author(), 13, "7", 0);
+    ana.insert(keyOf("ana").author(), 9, "C", 0);
+
+    ana.apply(ben.insert(keyOf("ben").author(), 14, "\nb\t2", 0));
+
+    assertThat(refused(ana)).isNotEmpty();
   }
 
   @Test

@@ -143,7 +143,7 @@ final class TableDesk {
       int row = random.nextInt(rows.size());
       int column = random.nextInt(columns.size());
       Splice cell = cell(row, column);
-      switch (random.nextInt(14)) {
+      switch (random.nextInt(15)) {
         case 0, 1 -> edit(List.of(new Splice(cell.to, cell.to, letters(1))));
         case 2, 3 -> fill(row, column, random.nextInt(3));
         case 4 -> {
@@ -167,6 +167,7 @@ final class TableDesk {
           deleteRow(row);
           addRow(random.nextInt(rows.size() + 1));
         }
+        case 13 -> reuseColumn(column);
         default -> addParagraph();
       }
       noteScreen();
@@ -177,6 +178,15 @@ final class TableDesk {
       boolean isAbove = random.nextBoolean();
       int at = isAbove ? cell(0, 0).from : endOf(rows.size() - 1);
       edit(List.of(new Splice(at, at, isAbove ? "Note\n" : "\nNote")));
+    }
+
+    /// It gets another meaning with no change of a tab: it is emptied, and has a new heading.
+    private void reuseColumn(int column) {
+      IntStream.range(1, rows.size())
+          .filter(row -> !cell(row, column).text.isEmpty())
+          .forEach(row -> fill(row, column, 0));
+      fill(0, column, 2);
+      columns.set(column, nextName++);
     }
 
     private void fill(int row, int column, int count) {

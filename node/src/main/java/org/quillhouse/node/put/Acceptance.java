@@ -106,7 +106,8 @@ final class Acceptance implements ScriptWrite {
             cells.getFirst().at() - 1,
             Math.toIntExact(cells.getLast().end() + 1),
             Suggestion.parseId(suggestion.thread()))) {
-      throw new HttpProblem(409, "The table's columns have changed since this was suggested.");
+      throw new HttpProblem(
+          409, "The table's headings or columns have changed since this was suggested.");
     }
   }
 
