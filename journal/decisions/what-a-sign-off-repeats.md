@@ -16,6 +16,8 @@ The warning of repeated words belonged to takes. Testers sent killed words again
 | Compare by a diff of words | Edited sentences | Moves, and all that is left after its time limit | No |
 | Compare by whole sentences | Words that were typed again or pasted as plain text, and those of an archived story | One request for each item, and a sentence in which one letter has changed | Only for killed items, and for those whose characters cannot be found |
 
+Sentences are compared without capitals and stops, and a killed item's headline counts as one. Our first version compared headlines only with headlines, so a tester sent a killed flash again in the body.
+
 Texts are fetched once for each tab, four at a time, and the dialog waits for them for at most 2 s. It names the items that it could not compare, and asks for a confirmation.
 A story with no killed item and no archived predecessor usually needs no request.
 

@@ -13,5 +13,6 @@ But one answer is safe for both users: leave the word, and say so. Whoever had s
 
 **Fix.** Select all spares such words as every other selection does, with a notice and a card. Our first version broke Playwright's `fill` again, which an existing test caught.
 So a whole text that is selected and replaced with no key and no press is still taken as a script's.
+A second tester pasted "Dead: 14" over all of "Dead: 125", and got 145. So a paste that would run into a spared digit is refused. A typed key is not, since the keys after it would land elsewhere.
 
 **Test.** `exact-deletes.test.ts`, "Select all and Delete spare a word".

@@ -26,7 +26,7 @@ async function typeAt(tab: Tab, end: "Home" | "End", words: string): Promise<voi
   await tab.type(words);
 }
 
-test("a correction leaves out sentences that were added to its take's paragraph, unless they are confirmed", async () => {
+test("a correction asks about sentences that were added to its take's paragraph, and can leave them out", async () => {
   const ana = await editorWith("At least twelve are dead.");
   await sendBy(ana, "New take…");
   await typeAt(ana, "End", " The driver was drunk.");
@@ -35,10 +35,27 @@ test("a correction leaves out sentences that were added to its take's paragraph,
 
   await ana.button("Correct").click();
 
-  expect(await shownWords(ana)).toEqual(["At least eleven are dead."]);
-  await ana.page.getByLabel("With its new sentences").check();
   await ana.page.getByText("This is more than went out.").waitFor();
+  await ana.page.getByLabel("Without its new sentences").check();
+  expect(await shownWords(ana)).toEqual(["At least eleven are dead."]);
+  expect(await dialogOf(ana).getByRole("checkbox").count()).toBe(0);
 });
+
+test.each([
+  ["Home", "Mrs. ", "Mrs. Smith left the U.S."],
+  ["End", " Virgin Islands.", "Smith left the U.S. Virgin Islands."],
+] as const)(
+  "a correction has words that were added at its %s beside an abbreviation",
+  async (end, added, sent) => {
+    const ana = await editorWith("Smith left the U.S.");
+    await sendBy(ana, "New take…");
+    await typeAt(ana, end, added);
+
+    await ana.button("Correct").click();
+
+    expect(await shownWords(ana)).toEqual([sent]);
+  },
+);
 
 test("a correction has the sentence that replaced its take's last, and asks about any beyond that", async () => {
   const ana = await editorWith("A bus crashed. Twelve died.");

@@ -398,6 +398,16 @@ describe("a selection that the browser has yet to report", () => {
     await agreeOn("None hurt", ana, ben);
   });
 
+  test("is not replaced by a paste that would run into a fresh digit", async () => {
+    const [ana, ben] = await justAfterAFive();
+    await ana.press("ControlOrMeta+a");
+
+    await ana.paste("Dead: 14");
+
+    await ana.page.getByText(REFUSED).waitFor();
+    await agreeOn("Dead: 125", ana, ben);
+  });
+
   test("chooses no fresh letter otherwise, since a keyboard's correction looks the same", async () => {
     const [ana, ben] = await justAfterAFive();
     await hideFromRedraws(ana);
@@ -738,6 +748,9 @@ describe("an undo opens a card if it takes back a colleague's change to a passag
     await ana.select(TRIAL.trim());
     await ana.press("Shift+ArrowRight");
     await ana.press("ControlOrMeta+x");
+    // The words come back from another program, so the page does not know them for those that she cut.
+    await ana.select("jury");
+    await ana.press("ControlOrMeta+c");
     await ana.press("ControlOrMeta+End");
     await ana.paste(TRIAL);
   };

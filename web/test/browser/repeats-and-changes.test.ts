@@ -157,6 +157,24 @@ test("a killed flash is named when its headline would go again", async () => {
   await send(ana, "Send it as a new item");
 });
 
+test("a killed flash is named when its words would go in the body, and a killed sentence as a title", async () => {
+  const ana = await withTakeOneKilled();
+  await ana.button("Separate item…").click();
+  await ana.page.getByLabel("The headline alone").check();
+  await send(ana, "Send them again");
+  await kill(ana, "The headline alone");
+  await ana.headline.fill("Counting");
+  await addLine(ana, "Polls open.");
+
+  await ana.button("New take…").click();
+
+  await says(ana, /Some of these words were killed, in “Polls open”/);
+  await ana.press("Escape");
+  await press(ana, "Take 2", "Update");
+  await title(ana).fill("The mayor has been arrested");
+  await says(ana, "Some of these words were killed, in take 1.");
+});
+
 test("words that a colleague kills while the dialog is open are not sent", async () => {
   const [ana, ben] = await Promise.all([begin("The mayor has been arrested."), arrive("ben", 1)]);
   await sendTake(ana, 1);
@@ -180,7 +198,8 @@ test("a take keeps its headline when the story's has changed, and another must b
 
   await ana.button("Correct").click();
   await ana.page.getByLabel("Reason").fill("The time");
-  await send(ana);
+  await failToSend(ana);
+  await send(ana, "Keep the take’s headline");
 
   expect((await lastOf("correction"))?.fields.headline).toBe("Polls open");
   await ana.page.getByText("2 · Correction").waitFor();

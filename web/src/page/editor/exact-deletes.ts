@@ -154,6 +154,13 @@ export function exactDeletes(
     const [only] = changes.length === 1 && !transaction.isUserEvent("input.replace") ? changes : [];
     if (only && selected.empty && only.from === only.to && only.to === selected.to && firstUnchosen)
       onSpared(...SELECTION_GONE);
+    if (
+      only &&
+      firstUnchosen &&
+      transaction.isUserEvent("input.paste") &&
+      joinsFigures(story, only, firstUnchosen)
+    )
+      return refuse(CHANGED);
     if (only && selected.from <= only.from && only.to <= selected.to)
       return firstUnchosen
         ? sparing(
@@ -310,6 +317,17 @@ function sparing(
       ...(styles ? [formattedAs.of(styles)] : []),
     ],
   };
+}
+
+/** Whether the new words would run into a figure that is spared. A refused paste, unlike a key, can be made again. */
+function joinsFigures(story: Story, change: Replacement, firstUnseen: FirstUnseen): boolean {
+  let kept = change.from;
+  for (const { from, to } of seenIn(story, change, firstUnseen)) if (from === kept) kept = to;
+  return (
+    kept < change.to &&
+    /\p{Nd}$/u.test(change.insert.toString().slice(-2)) &&
+    /^\p{Nd}/u.test(story.slice(kept, change.to))
+  );
 }
 
 /** @param start the position of the text, by which `parts` are given */

@@ -12,13 +12,30 @@ const URGENT = "3";
 export function headlineChange(earlier: SignOff, headline: string): HTMLElement | undefined {
   const old = earlier.fields.headline ?? "";
   if (old.trim() === headline.trim()) return undefined;
-  const spelled = (it: string) => (it.trim() === "" ? "none" : quoted(it));
   return warning(
     "This changes the headline.",
     `It goes from ${spelled(old)} to ${spelled(headline)}.`,
     confirmation("Change the headline"),
   );
 }
+
+/** A take that had the story's headline may be meant to keep it, or to follow the story's correction. */
+export function headlineLeftBehind(
+  earlier: SignOff,
+  storyHeadline: string,
+  onFollow: () => void,
+): HTMLElement | undefined {
+  const old = earlier.fields.headline ?? "";
+  if (earlier.fields["own-headline"] || old.trim() === storyHeadline.trim()) return undefined;
+  return warning(
+    "The story’s headline has changed since this take.",
+    `The take would keep ${quoted(old)}, though the story has ${spelled(storyHeadline)}.`,
+    button({ class: "button" }, onFollow, "Use the story’s"),
+    confirmation("Keep the take’s headline"),
+  );
+}
+
+const spelled = (headline: string) => (headline.trim() === "" ? "none" : quoted(headline));
 
 /** @param asked the urgency that the editor has just chosen in the dialog, which needs no second answer */
 export function urgencyChange(
@@ -28,10 +45,10 @@ export function urgencyChange(
 ): HTMLElement | undefined {
   const old = earlier.fields.urgency ?? "";
   if (old === urgency) return undefined;
-  const spelled = (it: string) => (it === "" ? "none" : inWords("urgency", it));
+  const named = (it: string) => (it === "" ? "none" : inWords("urgency", it));
   return warning(
     "This changes the urgency.",
-    `It goes from ${spelled(old)} to ${spelled(urgency)}.`,
+    `It goes from ${named(old)} to ${named(urgency)}.`,
     urgency !== asked && confirmation("Change the urgency"),
   );
 }

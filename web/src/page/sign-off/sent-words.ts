@@ -43,6 +43,9 @@ export class SentWords {
     this.takes = placeTakes(story, text, items);
     for (const item of items) {
       this.#places.set(item, placesOf(story, item));
+      if (item.state === "killed")
+        for (const { fields } of item.signOffs)
+          this.#learn(item, sentencesIn(fields.headline ?? ""));
       if (!isKnownByText(story, item)) continue;
       const sent = texts.get(item.lastWords.id);
       if (sent === undefined) this.uncompared.push(item);
@@ -63,7 +66,16 @@ export class SentWords {
           (range.from === range.to ||
             (state === "killed" && (!hasText(it) || it.fields["own-headline"]))),
       );
-    return [...this.#places.keys()].filter((item) => inText.has(item) || hasHeadline(item));
+    const inHeadline = sentencesIn(headline)
+      .flatMap((it) => this.#bySentence.get(it) ?? [])
+      .filter(
+        ({ state, signOffs }) =>
+          state === "killed" &&
+          signOffs.every(({ fields }) => fields.headline?.trim() !== headline.trim()),
+      );
+    return [...this.#places.keys()].filter(
+      (item) => inText.has(item) || inHeadline.includes(item) || hasHeadline(item),
+    );
   }
 
   /** In the order of the text, without the white space at their ends. */
@@ -181,6 +193,14 @@ function trimmed(text: string, range: Range): Range {
   return { from, to };
 }
 
+/** Without their capitals and stops, which a headline has otherwise. */
 function sentencesIn(text: string): string[] {
-  return possibleSentencesOf(text).map(({ from, to }) => text.slice(from, to).replace(/\s+/g, " "));
+  return possibleSentencesOf(text).flatMap(
+    ({ from, to }) =>
+      text
+        .slice(from, to)
+        .toLowerCase()
+        .match(/[\p{L}\p{M}\p{N}]+/gu)
+        ?.join(" ") ?? [],
+  );
 }

@@ -1,9 +1,12 @@
 import { parseId, type Story } from "../../laptop";
 import { type AnchoredRange, locate, placeOf } from "../anchored-range";
 import { formsOf } from "../comments/copied-words";
-import { findExcerpt, looksDeliberate, type Range } from "./excerpt";
+import { sentencesOf } from "../review/sentences";
+import { findExcerpt, type Range } from "./excerpt";
 import type { ItemHistory } from "./sign-off-history";
 import type { Excerpt } from "./sign-offs";
+
+const SENTENCE_CONTEXT = 64;
 
 /** A take, and what an update of it would send now. That is empty if its words are gone. */
 export interface PlacedTake extends Range {
@@ -85,11 +88,19 @@ export function spentBy(
 ): Range {
   const own = sent.find((it) => it.from >= from && it.to <= to) ?? { from, to };
   const partsSentences = (at: number, space: number) =>
-    /\s/.test(text.charAt(space)) && looksDeliberate(text, { from: at, to: at });
+    /\s/.test(text.charAt(space)) && isBetweenSentences(text, at);
   return {
     from: partsSentences(own.from, own.from - 1) ? own.from : from,
     to: partsSentences(own.to, own.to) ? own.to : to,
   };
+}
+
+/** The stop of "Mrs." or "U.S." ends no sentence. */
+function isBetweenSentences(text: string, at: number): boolean {
+  const start = Math.max(0, at - SENTENCE_CONTEXT);
+  return !sentencesOf(text.slice(start, at + SENTENCE_CONTEXT)).some(
+    ({ from, to }) => start + from < at && at < start + to,
+  );
 }
 
 /**

@@ -95,8 +95,11 @@ export function textChoices(
     ];
     return { choices, first, hint: hints.filter(Boolean).join(" ") || undefined };
   }
-  const excerpt = part && isSome(part) ? choice("The excerpt as it now reads", part) : undefined;
   const isLonger = part && place && place.to - place.from > part.to - part.from;
+  const excerpt =
+    part && isSome(part)
+      ? choice(isLonger ? "Without its new sentences" : "The excerpt as it now reads", part)
+      : undefined;
   const longer = isLonger ? choice("With its new sentences", place) : undefined;
   const whole = text === "" ? undefined : choice("The whole story", { from: 0, to: text.length });
   const selected =
@@ -112,7 +115,8 @@ export function textChoices(
     const hint = excerpt
       ? undefined
       : "The excerpt cannot be found in the story. Select its words first.";
-    return { choices, first: excerpt, hint };
+    // The shorter might lack a part of the correction, and would go with no question.
+    return { choices, first: longer ?? excerpt, hint };
   }
   if (selected && !earlier) {
     return {

@@ -10,7 +10,13 @@ import { CardWarning } from "./card-warning";
 import { ChangesSinceSent } from "./changes-since-sent";
 import type { Range } from "./excerpt";
 import { fieldList } from "./field-list";
-import { flashAgain, headlineChange, latestWordsOf, urgencyChange } from "./field-warnings";
+import {
+  flashAgain,
+  headlineChange,
+  headlineLeftBehind,
+  latestWordsOf,
+  urgencyChange,
+} from "./field-warnings";
 import { cutRow, raisedFigures, styledExcerpt } from "./formatting-to-approve";
 import { invisibleBadges } from "./invisible-badges";
 import { findInvisible } from "./invisible-characters";
@@ -326,7 +332,15 @@ export class TextToApprove {
     const headline = this.fields.headline ?? "";
     const repeated = this.#others(this.#sent.repeatedIn(this.#choice, headline));
     renew(this.#repeats, repeatWarning(repeated));
-    renew(this.#newHeadline, earlier && headlineChange(earlier, headline));
+    const follow = () => {
+      this.#headline.value = "";
+      this.#headline.dispatchEvent(new Event("input"));
+    };
+    const story = this.#versionedText.fields.headline ?? "";
+    renew(
+      this.#newHeadline,
+      earlier && (headlineChange(earlier, headline) ?? headlineLeftBehind(earlier, story, follow)),
+    );
   }
 
   #widening(choice: Choice): HTMLElement | undefined {
