@@ -189,6 +189,33 @@ class MemoryTurnsTest {
     assertThat(desk.first().node.storiesTakingTurns()).contains("long");
   }
 
+  /// Each node would otherwise fill with its own laptops' stories, all waiting for the other nodes.
+  @Test
+  void farMoreUnsentStoriesThanFitAreSentOnlyAsFastAsTheyAreSaved() {
+    long heapBytes = 32 << 20;
+    var desk = new Desk(new UncheckedCluster(3, heapBytes));
+    desk.cluster.diskMillis = 200;
+    var laptops = new ArrayList<Laptop>();
+    for (int user = 0; user < 6; user++) {
+      Laptop laptop = desk.cluster.laptop("u" + user, desk.cluster.servers.get(user % 3), false);
+      laptop.machine.offline();
+      for (int i = 0; i < 1_000; i++) {
+        OpenStory story = laptop.open("u" + user + "-" + i);
+        story.insert(0, "To come.");
+        story.close();
+      }
+      laptops.add(laptop);
+    }
+
+    laptops.forEach(it -> it.machine.online());
+
+    int millis =
+        desk.typeUntil(() -> laptops.stream().allMatch(it -> it.savedStories.size() == 1_000));
+    assertThat(laptops).allMatch(it -> it.refusals.isEmpty(), "never refused");
+    assertThat(millis).isLessThan(30_000);
+    assertThat(desk.mostStoriesBytes).as("the most in memory").isLessThan(heapBytes / 8 * 3);
+  }
+
   @Test
   void aKillInALongLedgerWaitsForNobodysTurn() {
     var desk = new Desk(3, 1);
@@ -221,8 +248,12 @@ class MemoryTurnsTest {
     long mostStoriesBytes;
     private int steps;
 
+    Desk(UncheckedCluster cluster) {
+      this.cluster = cluster;
+    }
+
     Desk(int nodes, long seed) {
-      cluster = new UncheckedCluster(nodes, HEAP_BYTES, seed);
+      this(new UncheckedCluster(nodes, HEAP_BYTES, seed));
     }
 
     Server first() {

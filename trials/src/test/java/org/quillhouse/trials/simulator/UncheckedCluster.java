@@ -251,6 +251,7 @@ final class UncheckedCluster {
     final SimHost host;
     final List<String> refusals = new ArrayList<>();
     final List<String> delays = new ArrayList<>();
+    final Set<String> savedStories = new HashSet<>();
 
     /// The nodes that have carried its stories, in order.
     final List<String> links = new ArrayList<>();
@@ -272,6 +273,11 @@ final class UncheckedCluster {
       machine.open(story, opened::add, UncheckedCluster::fail);
       millisUntil(() -> !opened.isEmpty());
       return opened.getFirst();
+    }
+
+    @Override
+    public void onSaved(String story, long edit) {
+      savedStories.add(story);
     }
 
     @Override

@@ -28,6 +28,9 @@ public final class MemoryQueue {
   /// It then evicts nobody for this long, and has nothing set aside, so that the others go on.
   private static final int REST_MILLIS = 30_000;
 
+  /// A round looks at every story, so with more than this many it is made only every few ticks.
+  private static final int STORIES_A_TICK = 20_000;
+
   /// What waits for memory.
   ///
   /// @param isWanted false once the wait is to end without a call of `go`
@@ -56,6 +59,7 @@ public final class MemoryQueue {
   private String first = "";
 
   private long firstSinceMillis;
+  private int ticks;
 
   /// @param loaded a view of the stories in memory
   public MemoryQueue(
@@ -112,6 +116,10 @@ public final class MemoryQueue {
   }
 
   public void tick() {
+    if (!entries.isEmpty() && ++ticks <= (entries.size() + loaded.size()) / STORIES_A_TICK) {
+      return;
+    }
+    ticks = 0;
     waits.endThose(this::beginsItsTurn);
     budget.setAside(0);
     restsUntilMillis.values().removeIf(until -> until <= clock.nowMillis());
