@@ -91,16 +91,7 @@ public final class FeedRoutes implements Feature {
   @Override
   public List<Route> routes() {
     return List.of(
-        Route.get(
-            "/api/wire",
-            UserAction.READ_WIRE,
-            clock.caughtUp(request ->
-                ApiResponse.json(
-                    await(
-                        request,
-                        cursorIn(request),
-                        numberIn(request, "wait"),
-                        feed -> customers.readershipOf(request, feed.statementsInReach()))))),
+        Route.get("/api/wire", UserAction.READ_WIRE, clock.caughtUp(this::poll)),
         Route.get(PUSHES_PATH, UserAction.ADMINISTER, clock.caughtUp(this::pushes)),
         Route.query(RESTORED_PATH, UserAction.ADMINISTER, this::placeAfterRestore));
   }
@@ -131,6 +122,17 @@ public final class FeedRoutes implements Feature {
         current.feed().afterRestore(CursorSignatures.unchecked(was.live()), old.at());
     var place = new FeedPlace(cursors.sign(cursor.encode(), current.rebuild()), old.at());
     return ApiResponse.json(was.backlog().isPresent() ? PushCursor.withBacklog(place) : place);
+  }
+
+  private ApiResponse poll(ApiRequest request) throws InterruptedException, CoreBusyException {
+    Feed.Page page =
+        await(
+            request,
+            cursorIn(request),
+            numberIn(request, "wait"),
+            feed -> customers.readershipOf(request, feed.statementsInReach()));
+    return ApiResponse.json(
+        new Feed.Page(page.items(), cursors.crypt(page.cursor()), page.more(), page.delayed()));
   }
 
   private ApiResponse pushes(ApiRequest request) throws InterruptedException, CoreBusyException {

@@ -16,6 +16,7 @@ import org.quillhouse.node.signoff.customer.Entitlement;
 import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffSummary;
+import org.quillhouse.trials.KnownBug;
 
 /// Which customers get a sign-off. `DeliveryTest` has real nodes.
 class EntitlementTest {
@@ -101,6 +102,40 @@ class EntitlementTest {
     assertThat(gets(buying(desk("world")), wire.sign(wire.next(SignOffKind.KILL, older)))).isTrue();
     assertThat(gets(buying(desk("world")), wire.sign(wire.next(SignOffKind.KILL, newer))))
         .isFalse();
+  }
+
+  @Test
+  @KnownBug("the unbought kill's fields")
+  void afterARestoreTheKillOfAnUnboughtItemHasNoneOfItsWords() {
+    FakeWire.Ask ask = wire.release("crush");
+    ask.fields.put("headline", "Nine dead");
+    SignOffSummary older = sign(ask, "sport");
+    wire.now = wire.now.plusSeconds(60);
+    wire.restore(wire.snapshot());
+    SignOffSummary kill = wire.sign(wire.next(SignOffKind.KILL, older));
+    FakeWire.Customer herald = wire.customer();
+    herald.readership = readerOf("world", true);
+
+    assertThat(herald.poll())
+        .filteredOn(it -> it.id().equals(kill.id()))
+        .flatExtracting(it -> it.fields().values())
+        .as("the unbought kill's fields")
+        .doesNotContain("Nine dead");
+  }
+
+  @Test
+  @KnownBug("the killed release's fields")
+  void aCustomerThatFirstPollsAfterAKillIsNotListedTheKilledHeadline() {
+    FakeWire.Ask flash = wire.release("libel");
+    flash.fields.put("headline", "He lied");
+    SignOffSummary release = wire.sign(flash);
+    wire.sign(wire.next(SignOffKind.KILL, release));
+
+    assertThat(wire.customer().poll())
+        .filteredOn(it -> it.id().equals(release.id()))
+        .flatExtracting(it -> it.fields().values())
+        .as("the killed release's fields")
+        .doesNotContain("He lied");
   }
 
   @Test

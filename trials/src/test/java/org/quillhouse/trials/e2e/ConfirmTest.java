@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -51,6 +53,9 @@ final class ConfirmTest {
         JsonNode first = plain.json("/wire");
         assertThat(first.get("items")).isEmpty();
         assertThat(first.get("delayed").asInt()).isEqualTo(2);
+        byte[] owed =
+            Base64.getUrlDecoder().decode(first.get("cursor").asString().split("[.~]", -1)[0]);
+        assertThat(new String(owed, StandardCharsets.ISO_8859_1)).doesNotContain("libel");
         assertThat(statusOfText(plain, "libel", libel)).isEqualTo(503);
         assertThatItWaits(fresh, true);
         Launcher.Result unanswered = Launcher.run("confirm", "--dir", fresh.dir().toString());

@@ -219,7 +219,8 @@ final class DamagedBackupTest {
         ApiUser.command(old, set);
         eve.json("PUT", "/stories/libel/text", "He lied.");
         libel = eve.sign("libel", "release", null);
-        var place = new FeedPlace(eve.json("/wire").get("cursor").asString(), Instant.now());
+        var place =
+            new FeedPlace(eve.json("/delivery/feed").at("/place/cursor").asString(), Instant.now());
         var progress = DeliveryProgress.of(Map.of("herald", new Checkpoint(place, List.of())));
         eve.json("POST", "/delivery/progress", Json.MAPPER.writeValueAsString(progress));
         ApiUser.command(old, "backup", file.toString());

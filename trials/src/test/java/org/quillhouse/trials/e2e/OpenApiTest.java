@@ -107,9 +107,8 @@ class OpenApiTest {
         "post /api/delivery/permits",
         Map.of("story", "verdict", "id", "none", "deliverer", 1, "memory", 1, "ready", List.of()),
         200);
-    var place =
-        Map.of(
-            "cursor", call("get /api/wire", "", 200).get("cursor"), "at", "2031-05-01T12:00:00Z");
+    call("get /api/wire", "", 200);
+    JsonNode place = call("get /api/delivery/feed", "", 200).get("place");
     call("post /api/delivery/restored-place", place, 200);
     var nothingNoted = Map.of("noted", List.of(), "tag", "");
     call("post /api/delivery/proposal", nothingNoted, 200);

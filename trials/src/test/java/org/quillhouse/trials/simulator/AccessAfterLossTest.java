@@ -1,6 +1,7 @@
 package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.quillhouse.sync.node.access.AccessLevel.MANAGE;
 import static org.quillhouse.sync.node.access.AccessLevel.NONE;
 import static org.quillhouse.sync.node.access.AccessLevel.READ;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.PrivateIds;
 import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.laptop.LaptopException;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessPolicy;
@@ -61,6 +63,20 @@ class AccessAfterLossTest {
     assertThat(his.replica().text()).isEqualTo("§Sources say.").isEqualTo(scene.text());
     assertThat(levelsOf("ana", "ben", "otto")).containsExactly(MANAGE, WRITE, NONE);
     assertThat(scene.confirm()).as("whether anything waits a second time").isFalse();
+  }
+
+  /// Or he could count a colleague's keys, by trying each number.
+  @Test
+  void withNoLossARemovedUsersAnswerDoesNotDependOnTheStepsThatHeClaims() {
+    Laptop guy = scene.laptopThatWrote("guy", "Sources say");
+    OpenStory his = guy.open(STORY);
+    guy.machine.offline();
+    scene.share(Map.of("ana", MANAGE));
+    his.replica().apply(new Replica().insert(new Author("ana", 1), 0, "A guess", 0));
+
+    scene.connect(guy);
+
+    assertThatThrownBy(his::replica).as("his erased copy").isInstanceOf(LaptopException.class);
   }
 
   @Test

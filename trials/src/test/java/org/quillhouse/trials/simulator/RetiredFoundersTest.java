@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.world.EventQueue;
@@ -68,9 +69,10 @@ class RetiredFoundersTest {
     assertThat(founders).allMatch(it -> scene.awaitInSync(it, 10_000));
   }
 
-  /// This states a limit of docs/limits.md: they have a first start's very files and messages.
+  /// They have a first start's very files and messages.
   @Test
-  void foundersThatAreAllInstalledAgainWithinTheWeekFoundANewCluster() {
+  @KnownBug("the founders of a second cluster")
+  void foundersThatAreAllInstalledAgainWithinTheWeekFoundNoSecondCluster() {
     List<SimServer> founders = scene.world.cluster.servers();
     founders.forEach(server -> server.crash(true));
 
@@ -79,7 +81,9 @@ class RetiredFoundersTest {
       scene.restartWith(founder, new DurableState());
     }
 
-    assertThat(founders).allMatch(it -> scene.awaitInSync(it, 10_000));
+    assertThat(founders)
+        .as("the founders of a second cluster")
+        .noneMatch(it -> scene.awaitInSync(it, 10_000));
   }
 
   @Test

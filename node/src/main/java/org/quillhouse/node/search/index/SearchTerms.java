@@ -49,7 +49,7 @@ final class SearchTerms {
   }
 
   /// An index that was made by another version of these rules is built again.
-  static final String VERSION = "10";
+  static final String VERSION = "11";
 
   /// French and Italian join these to the next word with an apostrophe.
   private static final CharArraySet ELIDED =

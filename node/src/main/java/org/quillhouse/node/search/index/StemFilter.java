@@ -83,7 +83,7 @@ final class StemFilter extends TokenFilter {
   private String stemOfTerm() throws IOException {
     String word = term.toString();
     String stem =
-        language.equals(Stemmers.ENGLISH)
+        Stemmers.hasEnglishEndings(language)
             ? Stemmers.stemOf(word, language)
             : folded(Stemmers.stemOf(asWritten(), language));
     return stem.equals(word) ? "" : stem;

@@ -53,8 +53,11 @@ import org.quillhouse.sync.DeskFields;
 
 /// Takes the ending off one word, with Lucene's analyser for its language. Any thread may call it.
 final class Stemmers {
-  /// Also for a story with no language, or with one that Lucene has no analyser for.
-  static final String ENGLISH = "en";
+  /// Also for a story with no language.
+  private static final String ENGLISH = "en";
+
+  /// For any language that Lucene has no analyser for. It has English endings, but not its figures.
+  private static final String OTHER = "und";
 
   /// Each is given an empty list of stop words.
   private static final Map<String, Function<CharArraySet, Analyzer>> BY_LANGUAGE =
@@ -106,7 +109,15 @@ final class Stemmers {
   /// The language by which a story with this tag is stemmed.
   static String languageFor(String tag) {
     String language = DeskFields.rangesOf(tag).getFirst().replaceFirst("^n[bn]$", "no");
-    return BY_LANGUAGE.containsKey(language) ? language : ENGLISH;
+    if (language.isEmpty()) {
+      return ENGLISH;
+    }
+    return BY_LANGUAGE.containsKey(language) ? language : OTHER;
+  }
+
+  /// @param language as [#languageFor] gives it
+  static boolean hasEnglishEndings(String language) {
+    return language.equals(ENGLISH) || language.equals(OTHER);
   }
 
   /// Empty if the analyser does not take it for one word.

@@ -209,6 +209,7 @@ final class StoryIndexTest {
     "tr, kitaplar, kitap",
     "el, εκλογές, εκλογών",
     "en, derails, derail",
+    "pl, derails, derail",
     "'', derails, derail"
   })
   void aWordIsFoundWithAnyEndingOfItsStorysLanguageUnlessItIsQuoted(
@@ -245,7 +246,12 @@ final class StoryIndexTest {
       put(index, "french", Map.of("language", "fr"), "1\u202f200 morts", Set.of(), Set.of());
       put(index, "decimal", Map.of("language", "en"), "1.200 per cent", Set.of(), Set.of());
 
-      assertThat(find(index, "1200")).containsExactlyInAnyOrder("german", "french");
+      put(index, "polish", Map.of("language", "pl"), "1 200 ofiar", Set.of(), Set.of());
+      put(index, "croatian", Map.of("language", "hr"), "1.200 mrtvih", Set.of(), Set.of());
+      put(index, "unmarked", Map.of(), "1.200 per cent", Set.of(), Set.of());
+
+      assertThat(find(index, "1200"))
+          .containsExactlyInAnyOrder("german", "french", "polish", "croatian");
     }
   }
 

@@ -293,7 +293,7 @@ final class SubscriptionAccess {
   }
 
   /// A copy is not erased while the story is closed, nor if it may be the last to have some saved
-  /// edits.
+  /// edits. That takes a loss, and otherwise the answer would tell an outsider how much was typed.
   private void turnAway() {
     StoryAccess access = records.applied();
     if (!records.areAllSaved()) {
@@ -301,7 +301,7 @@ final class SubscriptionAccess {
     } else if (access.keepsWaiting(session.pass())) {
       laptop.keepWaiting();
     } else {
-      laptop.deny(!access.isClosed() && !hasLostWords());
+      laptop.deny(!access.isClosed() && !(context.mayHaveLostEdits() && hasLostWords()));
     }
   }
 }
