@@ -18,11 +18,13 @@ import org.quillhouse.node.http.HttpAnswer;
 import org.quillhouse.node.ninjs.FileKinds;
 import org.quillhouse.node.ninjs.NinjsReader;
 import org.quillhouse.sync.Names;
+import org.quillhouse.sync.PrivateIds;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.access.AccessList;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /// Creates a story for each file of a folder, by the PUT of a whole story.
 @Command(
@@ -87,9 +89,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
     HttpAnswer answer = calls.put("/" + story, ninjs);
     if (answer.status() == 409) {
-      // The id is free, so this restricts nobody else's story.
-      Optional<AccessList> list = NinjsReader.accessOf(Json.MAPPER.readTree(ninjs));
-      check(calls.put("/" + story + "/access", Json.MAPPER.writeValueAsBytes(list.orElseThrow())));
+      setAccess(story, NinjsReader.accessOf(Json.MAPPER.readTree(ninjs)), calls);
       answer = calls.put("/" + story, ninjs);
     }
     check(answer);
@@ -99,6 +99,33 @@ public final class ImportCommand implements Callable<Integer> {
         .path("dropped")
         .forEach(
             part -> dropped.merge(part.asString().replaceAll("\\p{Cc}", "?"), 1, Integer::sum));
+  }
+
+  /// The id is free, so this changes nobody else's story. Nor does it replace a list that somebody
+  /// has set for one to come.
+  ///
+  /// @param list empty to open the story to all staff
+  private static void setAccess(String story, Optional<AccessList> list, StoryCalls calls)
+      throws InterruptedException, StoryRefused {
+    String path = "/" + story + "/access";
+    String tag =
+        PrivateIds.ownerTagIn(story).isPresent() ? tagIfOnlyOwners(story, calls.get(path)) : "";
+    check(
+        list.isPresent()
+            ? calls.put(path, Json.MAPPER.writeValueAsBytes(list.get()), tag)
+            : calls.delete(path, tag));
+  }
+
+  /// A private id needs a tag even for its first list.
+  private static String tagIfOnlyOwners(String story, HttpAnswer access) throws StoryRefused {
+    check(access);
+    JsonNode list = Json.MAPPER.readTree(access.text());
+    boolean isOnlyOwners =
+        list.path("groups").isEmpty()
+            && list.path("users").propertyNames().stream()
+                .map(PrivateIds::ownerTagOf)
+                .allMatch(PrivateIds.ownerTagIn(story).orElseThrow()::equals);
+    return isOnlyOwners ? access.header("ETag").orElse("") : "";
   }
 
   static void check(HttpAnswer answer) throws StoryRefused {

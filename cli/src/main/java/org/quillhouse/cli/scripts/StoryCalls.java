@@ -5,7 +5,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.quillhouse.cli.scripts.EachStory.StoryRefused;
+import org.quillhouse.node.access.ListConfirmationRoutes;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.http.HttpAnswer;
 import org.quillhouse.node.http.HttpCaller;
@@ -20,6 +25,7 @@ final class StoryCalls implements AutoCloseable {
   private final StoryTarget cluster;
   private final Duration timeout;
   private final HttpCaller http;
+  private final AtomicInteger answered = new AtomicInteger();
   private final AtomicInteger turns = new AtomicInteger();
 
   StoryCalls(StoryTarget cluster, Duration timeout) {
@@ -28,19 +34,85 @@ final class StoryCalls implements AutoCloseable {
     http = new HttpCaller(cluster.ca());
   }
 
-  HttpAnswer get(String path) throws InterruptedException {
-    return call("GET", path, BodyPublishers.noBody());
+  HttpAnswer get(String path) throws InterruptedException, StoryRefused {
+    return call("GET", path, BodyPublishers.noBody(), "");
   }
 
-  HttpAnswer put(String path, byte[] body) throws InterruptedException {
-    return call("PUT", path, BodyPublishers.ofByteArray(body));
+  HttpAnswer put(String path, byte[] body) throws InterruptedException, StoryRefused {
+    return put(path, body, "");
   }
 
-  /// Gives the first answer with a status below 500.
+  HttpAnswer delete(String path, String tag) throws InterruptedException, StoryRefused {
+    return call("DELETE", path, BodyPublishers.noBody(), tag);
+  }
+
+  /// @param tag for `If-Match`, or empty
+  HttpAnswer put(String path, byte[] body, String tag) throws InterruptedException, StoryRefused {
+    return call("PUT", path, BodyPublishers.ofByteArray(body), tag);
+  }
+
+  /// @throws SetupException if no page comes in time
+  HttpAnswer list(String query) throws InterruptedException {
+    HttpAnswer answer = repeat("GET", "?" + query, BodyPublishers.noBody(), "");
+    if (answer.status() != 200) {
+      throw isFinal(answer) ? new SetupException(answer.trouble()) : notFinished(answer);
+    }
+    return answer;
+  }
+
+  /// Gives the first answer with a status below 500. If none comes in time, that is this story's
+  /// failure while the cluster serves others, and else the end of the command.
+  private HttpAnswer call(String method, String path, HttpRequest.BodyPublisher body, String tag)
+      throws InterruptedException, StoryRefused {
+    int answeredBefore = answered.get();
+    HttpAnswer answer = repeat(method, path, body, tag);
+    if (isFinal(answer)) {
+      answered.incrementAndGet();
+      return answer;
+    } else if (answered.get() != answeredBefore || (answer.status() != 0 && listsAll())) {
+      throw new StoryRefused(answer.detail().orElseGet(answer::trouble));
+    }
+    throw notFinished(answer);
+  }
+
+  /// The stories that no list shows, since a restore has closed them. Only an admin is told of
+  /// them, and each server knows those on its own disk.
+  SortedSet<String> closedStories() throws InterruptedException {
+    var closed = new TreeSet<String>();
+    for (String server : cluster.options().servers()) {
+      if (!http.isSilent(server)) {
+        http.call(requestTo(server + ListConfirmationRoutes.WAITING).build())
+            .as(ListConfirmationRoutes.OnDisk.class)
+            .ifPresent(it -> closed.addAll(it.stories()));
+      }
+    }
+    return closed;
+  }
+
+  private HttpRequest.Builder requestTo(String url) {
+    return HttpRequest.newBuilder(URI.create(url))
+        .header("Authorization", "Bearer " + cluster.options().token())
+        .timeout(timeout.compareTo(PATIENCE) < 0 ? timeout : PATIENCE);
+  }
+
+  private boolean listsAll() throws InterruptedException {
+    HttpAnswer page = repeat("GET", "?limit=1", BodyPublishers.noBody(), "");
+    return page.status() == 200 && !Json.MAPPER.readTree(page.text()).path("partial").asBoolean();
+  }
+
+  private static boolean isFinal(HttpAnswer answer) {
+    return answer.status() != 0 && answer.status() < 500;
+  }
+
+  private static SetupException notFinished(HttpAnswer last) {
+    return new SetupException("not finished, so run it again (" + last.trouble() + ")");
+  }
+
+  /// Gives the first answer with a status below 500, or else the last in the time.
   ///
   /// @param path follows `/api/stories`
-  /// @throws SetupException if none comes in time, or no request can succeed
-  private HttpAnswer call(String method, String path, HttpRequest.BodyPublisher body)
+  /// @throws SetupException if no request can succeed
+  private HttpAnswer repeat(String method, String path, HttpRequest.BodyPublisher body, String tag)
       throws InterruptedException {
     long endNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
@@ -50,19 +122,13 @@ final class StoryCalls implements AutoCloseable {
       if (skips) {
         continue;
       }
+      HttpRequest.Builder request = requestTo(server + "/api/stories" + path).method(method, body);
       HttpAnswer answer =
-          http.call(
-              HttpRequest.newBuilder(URI.create(server + "/api/stories" + path))
-                  .header("Authorization", "Bearer " + cluster.options().token())
-                  .timeout(timeout.compareTo(PATIENCE) < 0 ? timeout : PATIENCE)
-                  .method(method, body)
-                  .build());
+          http.call((tag.isEmpty() ? request : request.header("If-Match", tag)).build());
       if (answer.status() == 401 || answer.mistake().isPresent()) {
         throw new SetupException(answer.trouble());
-      } else if (answer.status() != 0 && answer.status() < 500) {
+      } else if (isFinal(answer) || System.nanoTime() - endNanos > 0) {
         return answer;
-      } else if (System.nanoTime() - endNanos > 0) {
-        throw new SetupException("not finished, so run it again (" + answer.trouble() + ")");
       }
       Thread.sleep(PAUSE_MILLIS);
     }

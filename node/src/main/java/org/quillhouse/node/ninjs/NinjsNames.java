@@ -6,7 +6,7 @@ import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.SourceFields;
 
 /// Where ninjs has each of a story's fields.
-final class NinjsNames {
+public final class NinjsNames {
   record Property(String name, String field) {}
 
   /// Those that are strings.
@@ -31,7 +31,22 @@ final class NinjsNames {
   static final String STATE = "state";
   static final String ACCESS = "access";
 
+  /// The access of a story that all staff may use, though its id is a private one.
+  static final String OPENED = "open";
+
+  /// Comes before the name of a field whose value is as a laptop wrote it.
+  static final String UNCHECKED = "field:";
+
   static final String MEDIA_TOPIC = "http://cv.iptc.org/newscodes/mediatopic/";
+
+  /// Whether ninjs has a place for it.
+  public static boolean isExported(String field) {
+    return field.equals("headline")
+        || field.equals("urgency")
+        || field.matches(DeskFields.SUBJECT + "[0-9]{8}")
+        || OWN_FIELDS.contains(field)
+        || STRINGS.stream().anyMatch(it -> it.field.equals(field));
+  }
 
   private NinjsNames() {}
 }

@@ -59,9 +59,11 @@ public final class NinjsReader {
   public record Read(WholeStory story, SortedSet<String> dropped) {}
 
   private final SortedMap<String, String> fields = new TreeMap<>();
+  private final SortedMap<String, String> uncheckedFields = new TreeMap<>();
   private final SortedSet<String> dropped = new TreeSet<>();
   private StoryState state = StoryState.DRAFT;
   private Optional<AccessList> access = Optional.empty();
+  private boolean isOpened;
 
   private NinjsReader() {}
 
@@ -91,11 +93,12 @@ public final class NinjsReader {
     set("headline", texts.headlineIn(objectsIn("headlines", item.path("headlines"))));
     FormattedText body = texts.bodyIn(objectsIn("bodies", item.path("bodies")));
     check(
-        !body.text().isEmpty() || !fields.isEmpty(),
+        !body.text().isEmpty() || !fields.isEmpty() || !uncheckedFields.isEmpty(),
         "This has none of the properties of ninjs 3.1 that a story can hold, such as bodies.");
     checkSource();
     fields.remove(DeskFields.LANGUAGE, "und");
-    return new Read(new WholeStory(body, fields, state, access), dropped);
+    return new Read(
+        new WholeStory(body, fields, uncheckedFields, state, access, isOpened), dropped);
   }
 
   private void readProperty(String name, JsonNode value) {
@@ -148,6 +151,15 @@ public final class NinjsReader {
       return;
     }
     String name = role.substring(NinjsNames.OWN_ROLE.length());
+    if (name.startsWith(NinjsNames.UNCHECKED)) {
+      String field = name.substring(NinjsNames.UNCHECKED.length());
+      String value = writtenIn(role, description.path("value"));
+      check(
+          NinjsNames.isExported(field) && !value.isEmpty(),
+          "A role that begins with quillhouse:field: names a story's field, and has a value.");
+      uncheckedFields.put(field, value);
+      return;
+    }
     String value = stringIn(role, description.path("value"));
     switch (name) {
       case NinjsNames.STATE ->
@@ -157,7 +169,11 @@ public final class NinjsReader {
                   .findAny()
                   .orElseThrow(
                       () -> HttpProblem.badRequest("The state is draft, ready or spiked."));
-      case NinjsNames.ACCESS -> access = Optional.of(accessIn(value));
+      case NinjsNames.ACCESS -> {
+        check(access.isEmpty() && !isOpened, "A story has one description of its access.");
+        isOpened = value.equals(NinjsNames.OPENED);
+        access = isOpened ? Optional.empty() : Optional.of(accessIn(value));
+      }
       default -> {
         check(
             NinjsNames.OWN_FIELDS.contains(name),
@@ -179,21 +195,39 @@ public final class NinjsReader {
     throw HttpProblem.badRequest("An access list is JSON with the members users and groups.");
   }
 
+  /// Whether a field's own property of ninjs would be read as that very value. This leaves the
+  /// desk's own rules to its caller.
+  public static boolean keeps(String field, String value) {
+    return !value.contains("\r")
+        && switch (field) {
+          case SourceFields.CREATED, SourceFields.CHANGED -> isTime(value);
+          case SourceFields.STATUS -> value.equals("usable") || WARNINGS.containsKey(value);
+          case DeskFields.LANGUAGE -> !value.equals("und");
+          default -> true;
+        };
+  }
+
+  private static boolean isTime(String value) {
+    try {
+      var _ = OffsetDateTime.parse(value);
+      return true;
+    } catch (DateTimeParseException _) {
+      return false;
+    }
+  }
+
   private void checkSource() {
     for (String date : List.of(SourceFields.CREATED, SourceFields.CHANGED)) {
-      try {
-        var _ = OffsetDateTime.parse(fields.getOrDefault(date, "2031-05-01T06:00:00Z"));
-      } catch (DateTimeParseException _) {
-        throw HttpProblem.badRequest(
-            "firstCreated and versionCreated are times such as 2031-05-01T06:00:00Z.");
-      }
+      check(
+          !fields.containsKey(date) || isTime(fields.get(date)),
+          "firstCreated and versionCreated are times such as 2031-05-01T06:00:00Z.");
     }
     String status = fields.getOrDefault(SourceFields.STATUS, "usable");
     String warning = WARNINGS.get(status);
     check(
         warning != null || status.equals("usable"),
         "The pubStatus is usable, withheld or canceled.");
-    if (warning != null) {
+    if (warning != null && !uncheckedFields.containsKey("note")) {
       fields.merge(
           "note", warning, (note, _) -> note.contains(warning) ? note : warning + " " + note);
     }

@@ -18,12 +18,12 @@ public final class NinjsWriter {
 
   private NinjsWriter() {}
 
-  /// Whether it has all the marks of what [#write] gives for a story with a body.
-  static boolean mayHaveWritten(JsonNode item) {
+  /// Whether it has all the marks of what [#write] gives.
+  public static boolean mayHaveWritten(JsonNode item) {
     return item.path("standard").equals(STANDARD)
         && item.has("uri")
         && item.has("type")
-        && item.path("bodies").size() == 2
+        && (!item.has("bodies") || item.path("bodies").size() == 2)
         && item.path("bodies").valueStream().allMatch(it -> it.size() == 2);
   }
 
@@ -50,6 +50,10 @@ public final class NinjsWriter {
         item, NinjsNames.STATE, story.state() == StoryState.DRAFT ? "" : story.state().toString());
     describe(
         item, NinjsNames.ACCESS, story.access().map(Json.MAPPER::writeValueAsString).orElse(""));
+    describe(item, NinjsNames.ACCESS, story.isOpened() ? NinjsNames.OPENED : "");
+    story
+        .uncheckedFields()
+        .forEach((name, value) -> describe(item, NinjsNames.UNCHECKED + name, value));
     if (!story.body().text().isEmpty()) {
       add(item, "bodies").put("contentType", "text/plain").put("value", story.body().text());
       add(item, "bodies").put("contentType", "text/html").put("value", html);

@@ -33,6 +33,8 @@ final class StyledLines {
     }
   }
 
+  static final String TOO_LONG = "The text is too long: it may have at most 4,000,000 characters.";
+
   private static final Style[] STYLES = Style.values();
 
   private final StringBuilder text = new StringBuilder();
@@ -117,7 +119,7 @@ final class StyledLines {
   }
 
   static HttpProblem tooLong() {
-    return new HttpProblem(413, "The text is too long: it may have at most 4,000,000 characters.");
+    return new HttpProblem(413, TOO_LONG);
   }
 
   private int last() {

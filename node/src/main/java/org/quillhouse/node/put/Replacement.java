@@ -97,7 +97,10 @@ final class Replacement implements ScriptWrite {
   }
 
   private boolean wasEverWritten(String text, History history, WriteLog log) {
-    return !text.isEmpty() || log.count().recorded() > 0 || !typistsIn(history).isEmpty();
+    return !text.isEmpty()
+        || log.count().recorded()
+            > (section == Section.BODY && StoryImport.hadNoBody(history) ? 1 : 0)
+        || !typistsIn(history).isEmpty();
   }
 
   private List<Edit> planFrom(String text, FrozenStory story, WriteLog log) {

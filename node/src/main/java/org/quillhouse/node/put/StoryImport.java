@@ -1,8 +1,11 @@
 package org.quillhouse.node.put;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -14,7 +17,7 @@ import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.AccessList;
-import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
@@ -31,23 +34,30 @@ import org.quillhouse.text.history.History;
 /// whole.
 final class StoryImport implements ScriptWrite {
   private final WholeStory story;
-  private final List<AccessList> presentLists;
+  private final StoryAccess present;
   private final Planner planner;
   private final WriteRecord record;
   private final List<Edit> plan = new ArrayList<>();
   private long markUnits;
 
-  /// @param presentLists those that the story's id has now
+  /// @param present what the story's id has now
   /// @throws HttpProblem 400 for a value that no story may have, and 413 for too large a one
-  StoryImport(WholeStory story, List<AccessList> presentLists, Planner planner) {
+  StoryImport(WholeStory story, StoryAccess present, Planner planner) {
     this.story = story;
-    this.presentLists = presentLists;
+    this.present = present;
     this.planner = planner;
-    check(story.fields());
+    check(story);
     record =
         new WriteRecord(
             Part.BODY, PutField.IMPORT + hashOf(story), TextHash.sha256(story.body().text()));
     makePlan();
+  }
+
+  /// Whether `story` was made by an import that had no body.
+  static boolean hadNoBody(History story) {
+    String ending = " " + TextHash.sha256("");
+    return story.fieldChanges().stream()
+        .anyMatch(it -> PutField.isImport(it) && it.value().endsWith(ending));
   }
 
   @Override
@@ -68,11 +78,21 @@ final class StoryImport implements ScriptWrite {
       return new Verdict.Done(log.count());
     } else if (StoryExistence.exists(TextSnapshot.of(saved))) {
       throw new HttpProblem(412, "Another story has this id, and this request only creates one.");
-    } else if (story.access().filter(it -> !presentLists.equals(List.of(it))).isPresent()) {
+    } else if (story.access().filter(it -> !isInForce(it)).isPresent()) {
       throw new HttpProblem(
           409, "This story is restricted. First PUT its list to /access, and then send it again.");
+    } else if (story.isOpened() && present.isRestricted()) {
+      throw new HttpProblem(
+          409,
+          "This story is open to all staff. First DELETE its id's /access, and then send it again.");
     }
     return new Verdict.Change(plan);
+  }
+
+  private boolean isInForce(AccessList list) {
+    return present.lists().equals(List.of(list))
+        || StoryExport.ownersList(present, list.users().keySet().stream())
+            .equals(Optional.of(list));
   }
 
   /// Of what is stored, so that the same story in another file's layout is the same request.
@@ -82,21 +102,43 @@ final class StoryImport implements ScriptWrite {
                 Stream.of(story.state().name(), story.access().toString(), story.body().text()),
                 story.fields().entrySet().stream()
                     .flatMap(it -> Stream.of(it.getKey(), it.getValue())),
+                story.uncheckedFields().entrySet().stream().map(Object::toString),
                 story.body().spans().stream().map(Span::toString))
             .flatMap(it -> it));
   }
 
-  private static void check(Map<String, String> fields) {
-    fields.forEach((name, value) ->
-        Section.ofField(name)
-            .ifPresentOrElse(
-                section ->
-                    section
-                        .problemWith(value)
-                        .ifPresent(problem -> {
-                          throw HttpProblem.badRequest("Nothing was stored: " + problem + ".");
-                        }),
-                () -> FieldChanges.check(name, value, Section.MAX_FIELD_LENGTH)));
+  /// @throws HttpProblem 400 unless a script may give the field that value
+  static void check(String name, String value) {
+    Optional<Section> section = Section.ofField(name);
+    if (section.isEmpty()) {
+      // A paste from a spreadsheet leaves a tab.
+      FieldChanges.check(name, value.replace('\t', ' '), Section.MAX_FIELD_LENGTH);
+    }
+    section
+        .flatMap(it -> it.problemWith(value))
+        .ifPresent(problem -> {
+          throw HttpProblem.badRequest("Nothing was stored: " + problem + ".");
+        });
+  }
+
+  private static void check(WholeStory story) {
+    story
+        .whyTooLarge()
+        .ifPresent(reason -> {
+          throw new HttpProblem(413, reason);
+        });
+    story
+        .uncheckedFields()
+        .forEach((name, value) -> {
+          if (Section.ofField(name).isEmpty()
+              && value.getBytes(UTF_8).length > Edit.Field.MAX_VALUE_BYTES) {
+            throw HttpProblem.badRequest("The " + name + " is longer than any field can be.");
+          } else if (Section.ofField(name).isPresent() && story.fields().containsKey(name)) {
+            throw HttpProblem.badRequest("The " + name + " is given twice.");
+          }
+        });
+    Map<String, String> fields = story.fields();
+    fields.forEach(StoryImport::check);
     if (fields.keySet().stream().filter(it -> it.startsWith(DeskFields.SUBJECT)).count()
         > FieldChanges.MAX_SUBJECTS) {
       throw HttpProblem.badRequest("A story has at most 50 subjects.");
@@ -106,13 +148,8 @@ final class StoryImport implements ScriptWrite {
   private void makePlan() {
     Author author = author();
     add(number -> new Edit.Field(author, number, null, PutField.NAME, record.spelled()));
-    story
-        .fields()
-        .forEach((name, value) ->
-            Section.ofField(name)
-                .ifPresentOrElse(
-                    section -> write(section, value),
-                    () -> add(number -> new Edit.Field(author, number, null, name, value))));
+    story.fields().forEach(this::set);
+    story.uncheckedFields().forEach(this::set);
     switch (story.state()) {
       case DRAFT -> {}
       case READY ->
@@ -124,36 +161,23 @@ final class StoryImport implements ScriptWrite {
     int first = plan.getLast().end();
     write(Section.BODY, story.body().text());
     int length = plan.getLast().end() - first;
-    for (Restyle style : stylesOf(story.body().spans())) {
+    for (Restyle style : story.styles()) {
       String mark = PlanBuilder.markFor(style, at -> new Id(author, first + at), length).spelled();
       markUnits += mark.length();
       planner.memory().reserveForEdits(plan.size(), markUnits);
       add(number -> new Edit.Field(author, number, null, Mark.FIELD, mark));
     }
     int steps = plan.getLast().end() - planner.firstStep();
-    if (length > Protocol.MAX_TRANSACTION_CHARACTERS) {
-      throw new HttpProblem(413, "The text is too long: it may have at most 4,000,000 characters.");
-    }
     CausalStamp stamp = new CausalStamp(planner.epochSeconds(), List.of()).covering(steps);
     plan.set(
         0, new Edit.Field(author, planner.firstStep(), stamp, PutField.NAME, record.spelled()));
   }
 
-  /// One mark serves a whole list or table.
-  private static List<Restyle> stylesOf(List<Span> spans) {
-    var styles = new ArrayList<Restyle>();
-    for (Span span : spans.stream().filter(it -> it.style().isOfParagraphs()).toList()) {
-      boolean goesOn =
-          !styles.isEmpty()
-              && styles.getLast().style() == span.style()
-              && styles.getLast().to() + 1 == span.from();
-      int from = goesOn ? styles.removeLast().from() : span.from();
-      styles.add(new Restyle(from, span.to(), span.style(), span.value()));
-    }
-    spans.stream()
-        .filter(it -> !it.style().isOfParagraphs())
-        .forEach(it -> styles.add(Restyle.giving(it)));
-    return styles;
+  private void set(String field, String value) {
+    Section.ofField(field)
+        .ifPresentOrElse(
+            section -> write(section, value),
+            () -> add(number -> new Edit.Field(author(), number, null, field, value)));
   }
 
   private void write(Section section, String text) {
@@ -163,9 +187,6 @@ final class StoryImport implements ScriptWrite {
   }
 
   private void add(IntFunction<Edit> step) {
-    if (plan.size() == Protocol.MAX_TRANSACTION_RANGES) {
-      throw new HttpProblem(413, "A story may have at most 300,000 formatted stretches.");
-    }
     plan.add(step.apply(plan.isEmpty() ? planner.firstStep() : plan.getLast().end()));
   }
 }

@@ -118,7 +118,6 @@ record WholeStoryRoutes(StoryReads reads, TextRenderer renderer, FairThreads rea
     if (read.story().state() == StoryState.SPIKED) {
       request.require(UserAction.ANNOTATE_AS_EDITOR);
     }
-    return new Prepared(
-        new StoryImport(read.story(), request.access().lists(), planner), read.dropped());
+    return new Prepared(new StoryImport(read.story(), request.access(), planner), read.dropped());
   }
 }

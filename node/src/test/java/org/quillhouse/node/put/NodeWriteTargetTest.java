@@ -18,6 +18,7 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.ninjs.NinjsReader;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StoryReads;
@@ -83,7 +84,7 @@ class NodeWriteTargetTest {
     var item = Json.MAPPER.readTree("{\"bodies\":[{\"value\":\"Dead: 12\"}]}");
     var write =
         new StoryImport(
-            NinjsReader.read(item, _ -> {}).story(), List.of(), desk.plannerFor("robot"));
+            NinjsReader.read(item, _ -> {}).story(), StoryAccess.OPEN, desk.plannerFor("robot"));
     try (var loan = new MemoryLoans(new HeapBudget(HEAP_BYTES), HEAP_BYTES, () -> 0).open("")) {
       return ports.turnsAt(Part.BODY, caller, loan, _ -> {}).create(write);
     }

@@ -50,10 +50,13 @@ class StoryImportTest {
       var other = new MemoryTarget();
 
       NinjsReader.Read read = NinjsReader.read(Json.MAPPER.readTree(exported), _ -> {});
-      other.statusOf(new StoryImport(read.story(), List.of(), other.plannerFor("robot")));
+      other.statusOf(new StoryImport(read.story(), StoryAccess.OPEN, other.plannerFor("robot")));
 
       assertThat(read.dropped()).as("seed %d", seed).isEmpty();
       assertThat(export(other.read())).as("seed %d", seed).isEqualTo(exported);
+      assertThat(Embargoes.isUnfinishedAmong(other.read().fieldChanges()))
+          .as("seed %d", seed)
+          .isEqualTo(Embargoes.isUnfinishedAmong(first.fieldChanges()));
       assertThat(htmlOf(other.read())).as("seed %d", seed).isEqualTo(htmlOf(first));
       assertThat(Embargoes.fieldsOf(TextSnapshot.of(other.read())))
           .as("seed %d", seed)
@@ -138,7 +141,7 @@ class StoryImportTest {
       var imports = new ArrayList<StoryImport>();
       for (String toll : List.of("12", "13")) {
         WholeStory story = storyOf(TOLL.replace("12", toll));
-        imports.add(new StoryImport(story, List.of(), race.plannerFor("robot")));
+        imports.add(new StoryImport(story, StoryAccess.OPEN, race.plannerFor("robot")));
       }
       List<StoryImport> order = lesserGoesOn ? imports : imports.reversed();
       var statuses = new ArrayList<Integer>();
@@ -165,6 +168,14 @@ class StoryImportTest {
   }
 
   @Test
+  void aFlashThatWasImportedWithNoTextTakesItsFirstWithNoTag() {
+    desk.statusOf(importOf("{'headlines':[{'value':'Jury is back'}]}"));
+
+    assertThat(desk.statusOf(desk.put("ana", "Guilty."))).isEqualTo(200);
+    assertThat(desk.statusOf(desk.put("ben", "Not guilty."))).isEqualTo(428);
+  }
+
+  @Test
   void anEmbargoThatIsNoTimeIsRefused() {
     assertThatThrownBy(() -> importOf("{'embargoedUntil':'2099-01-01 06:00'}"))
         .hasMessageContaining("embargo");
@@ -178,7 +189,7 @@ class StoryImportTest {
   }
 
   private StoryImport importOf(String json) {
-    return new StoryImport(storyOf(json), List.of(), desk.plannerFor("robot"));
+    return new StoryImport(storyOf(json), StoryAccess.OPEN, desk.plannerFor("robot"));
   }
 
   private static WholeStory storyOf(String json) {
@@ -252,9 +263,23 @@ class StoryImportTest {
       if (random.nextBoolean()) {
         story.setField(ANA, name, value, 3_000);
       }
+      // A laptop may write what no script may.
+      if (!name.matches("state|subject.*") && random.nextInt(8) == 0) {
+        List<String> odd = List.of("a\tb", "a\r\nb", "und", "half typed", "é".repeat(5_000));
+        story.setField(ANA, name, odd.get(random.nextInt(odd.size())), 3_000);
+      }
     });
-    story.insert(ANA, Section.HEADLINE, 0, " Toll <rises>", 3_000);
-    story.insert(ANA, Section.NOTE, 0, "Adds\nthe source", 3_000);
+    story.insert(
+        ANA, Section.HEADLINE, 0, random.nextInt(8) == 0 ? "Toll\nrises" : " Toll <rises>", 3_000);
+    story.insert(
+        ANA,
+        Section.NOTE,
+        0,
+        List.of("Adds\nthe source", "Adds\r", "x".repeat(4_001)).get(random.nextInt(3)),
+        3_000);
+    for (int code = random.nextInt(20) == 0 ? 60 : 0; code > 0; code--) {
+      story.setField(ANA, "subject:" + (20_000_000 + code), "yes", 3_000);
+    }
     return story.history();
   }
 }

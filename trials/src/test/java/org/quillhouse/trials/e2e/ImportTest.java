@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.sync.PrivateIds;
 import org.quillhouse.sync.node.memory.Residency;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -150,6 +151,44 @@ class ImportTest {
     ApiUser.command(cluster, "export", out.toString());
     assertThat(out.resolve("secret.json")).content().contains("quillhouse:access", "<p>Source</p>");
     assertThat(out.resolve("spiked.json")).content().contains("\"spiked\"", "2019-05-01T06:00:00Z");
+  }
+
+  @Test
+  void privateStoriesComeBackSharedOpenedOrPrivateAsTheyWere() throws IOException {
+    try (var own = LocalCluster.brief(3).start()) {
+      var ed = new ApiUser(own, own.node("n1"), own.token("ed", "editor"));
+      var ben = new ApiUser(own, own.node("n2"), own.token("ben", "reporter"));
+      var cy = new ApiUser(own, own.node("n3"), own.token("cy", "reporter"));
+      String id = "private-" + PrivateIds.ownerTagOf("ed") + "-";
+      for (String name : List.of("shared", "opened", "kept")) {
+        ed.send("PUT", "/stories/" + id + name, item("Source", ""));
+      }
+      ed.share(id + "shared", "{'users':{'ed':'manage','ben':'write'}}");
+      ed.share(id + "opened", "");
+      eventually(() -> assertThat(ed.listed("")).hasSize(3));
+      Path out = folder.resolve("out");
+      ApiUser.command(own, "export", out.toString(), "--user", "ed");
+      for (String name : List.of("shared", "opened", "kept")) {
+        Files.move(out.resolve(id + name + ".json"), out.resolve(id + name + "2.json"));
+      }
+      Files.copy(out.resolve(id + "kept2.json"), out.resolve("renamed.json"));
+
+      assertThat(ApiUser.command(own, "import", out.toString())).contains("4 created");
+
+      List<String> copies = List.of(id + "shared2", id + "opened2", id + "kept2", "renamed");
+      assertThat(copies).map(it -> ed.status("/stories/" + it)).containsOnly(200);
+      assertThat(copies)
+          .map(it -> ben.status("/stories/" + it))
+          .containsExactly(200, 200, 404, 404);
+      assertThat(copies).map(it -> cy.status("/stories/" + it)).containsExactly(404, 200, 404, 404);
+
+      // The admin's lists have only the opened ones.
+      Files.writeString(out.resolve("mine.json"), item("Another agency", ""));
+      ApiUser.command(own, "export", out.toString());
+      assertThat(out.resolve("renamed.json")).doesNotExist();
+      assertThat(out.resolve("left-over/renamed.json")).exists();
+      assertThat(out.resolve("mine.json")).exists();
+    }
   }
 
   private static String own(String name, String value) {
