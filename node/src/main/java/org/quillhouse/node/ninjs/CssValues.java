@@ -5,13 +5,13 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/// Reads CSS's lengths and colours, which are in lower case.
+/// Reads CSS's lengths and colours, which are in lower case. The usual ones make little garbage,
+/// since that counts against an import's memory.
 final class CssValues {
   static final String TRANSPARENT = "transparent";
   static final String WHITE = "#ffffff";
   static final String BLACK = "#000000";
 
-  private static final Pattern LENGTH = Pattern.compile("([-+]?(?:\\d*\\.)?\\d++)([a-z%]*+)");
   private static final Map<String, Double> PIXELS =
       Map.of(
           "", 1.0, "px", 1.0, "pt", 4 / 3.0, "pc", 16.0, "in", 96.0, "cm", 37.8, "mm", 3.78, "rem",
@@ -21,10 +21,19 @@ final class CssValues {
   private static final Pattern RGB =
       Pattern.compile("rgba?\\( *(\\d{1,3})[, ]+(\\d{1,3})[, ]+(\\d{1,3})(?:[, /]+1)? *\\)");
   private static final Pattern CLEAR =
-      Pattern.compile(
-          "none|(rgb|hsl)a?\\(([^,]*+,){3} *0*\\.?0+%? *\\)|.*/ *0%? *\\)|#(.{3}0|.{6}00)");
+      Pattern.compile("(rgb|hsl)a?\\(([^,]*+,){3} *0*\\.?0+%? *\\)|.*/ *0%? *\\)|#(.{3}0|.{6}00)");
   private static final Map<String, String> NAMED =
-      Map.of("white", WHITE, "window", WHITE, "black", BLACK, "windowtext", BLACK);
+      Map.of(
+          "none",
+          TRANSPARENT,
+          "white",
+          WHITE,
+          "window",
+          WHITE,
+          "black",
+          BLACK,
+          "windowtext",
+          BLACK);
 
   private CssValues() {}
 
@@ -32,19 +41,33 @@ final class CssValues {
   ///
   /// @param em the size of the font
   static double pixels(String value, double em) {
-    if (value.isEmpty()) {
+    int end = 0;
+    int digits = 0;
+    int points = 0;
+    for (; end < value.length(); end++) {
+      char next = value.charAt(end);
+      if ('0' <= next && next <= '9') {
+        digits++;
+      } else if (next == '.') {
+        points++;
+      } else if (end > 0 || (next != '-' && next != '+')) {
+        break;
+      }
+    }
+    if (digits == 0 || points > 1) {
       return Double.NaN;
     }
-    Matcher length = LENGTH.matcher(value);
-    return length.matches()
-        ? Double.parseDouble(length.group(1))
-            * PIXELS.getOrDefault(
-                length.group(2), em * EMS.getOrDefault(length.group(2), Double.NaN))
-        : Double.NaN;
+    String unit = value.substring(end);
+    Double pixels = PIXELS.get(unit);
+    return Double.parseDouble(value.substring(0, end))
+        * (pixels == null ? em * EMS.getOrDefault(unit, Double.NaN) : pixels);
   }
 
   /// One spelling for the usual ways to write a colour.
   static String colour(String value) {
+    if (!value.contains("(") && (!value.startsWith("#") || value.length() == WHITE.length())) {
+      return NAMED.getOrDefault(value, value);
+    }
     Matcher rgb = RGB.matcher(value);
     if (rgb.matches()) {
       var hex = new StringBuilder("#");
@@ -55,6 +78,6 @@ final class CssValues {
     } else if (value.length() == 4 && value.startsWith("#")) {
       return value.replaceAll("[^#]", "$0$0");
     }
-    return CLEAR.matcher(value).matches() ? TRANSPARENT : NAMED.getOrDefault(value, value);
+    return CLEAR.matcher(value).matches() ? TRANSPARENT : value;
   }
 }

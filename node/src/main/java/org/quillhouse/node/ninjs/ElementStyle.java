@@ -1,6 +1,5 @@
 package org.quillhouse.node.ninjs;
 
-import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +14,12 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
   private static final int OFF_THE_SCREEN_PIXELS = -999;
   private static final Pattern CLIPS_ALL =
       Pattern.compile("rect\\(([01](px)?[, ]*){4}\\)|inset\\((50|100)%\\)|circle\\(0(px)?\\)");
+
+  private static final Pattern SHRINKS_AWAY = Pattern.compile(".*scale[xy]?\\(0\\).*");
+  private static final Pattern CUTS_OFF = Pattern.compile("(hidden|clip).*");
+  private static final String[] SIDES = {
+    "margin-left", "margin-right", "padding-left", "padding-right"
+  };
 
   ElementStyle inner(Map<String, String> own) {
     return own.isEmpty() && values.isEmpty()
@@ -58,27 +63,34 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
     boolean isSized = hasSize || isOutOfFlow() || !get("float").isEmpty();
     boolean isMoved = isOutOfFlow() || get("position").equals("relative");
     return pixels("opacity") == 0
-        || (isMoved && any("left top", OFF_THE_SCREEN_PIXELS))
-        || (isOutOfFlow() && CLIPS_ALL.matcher(get("clip")).matches())
-        || CLIPS_ALL.matcher(get("clip-path")).matches()
+        || (isMoved && any(OFF_THE_SCREEN_PIXELS, "left", "top"))
+        || (isOutOfFlow() && is("clip", CLIPS_ALL))
+        || is("clip-path", CLIPS_ALL)
         || (isSized
             && (get("content-visibility").equals("hidden")
-                || any("text-indent margin-left", OFF_THE_SCREEN_PIXELS)
+                || any(OFF_THE_SCREEN_PIXELS, "text-indent", "margin-left")
                 || get("scale").equals("0")
-                || get("transform").matches(".*scale[xy]?\\(0\\).*")
-                || (get("overflow").matches("(hidden|clip).*")
-                    && any("width height max-width max-height", 1))));
+                || is("transform", SHRINKS_AWAY)
+                || (is("overflow", CUTS_OFF)
+                    && any(1, "width", "height", "max-width", "max-height"))));
   }
 
   /// Whether it keeps the words on its two sides apart.
   boolean hasRoomBeside() {
-    return !isEmpty()
-        && List.of("margin-left", "margin-right", "padding-left", "padding-right").stream()
-            .anyMatch(it -> Math.abs(pixels(it)) > 1);
+    for (String side : SIDES) {
+      if (Math.abs(pixels(side)) > 1) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  private boolean any(String properties, int atMostPixels) {
-    for (String property : properties.split(" ", -1)) {
+  private boolean is(String property, Pattern values) {
+    return !get(property).isEmpty() && values.matcher(get(property)).matches();
+  }
+
+  private boolean any(int atMostPixels, String... properties) {
+    for (String property : properties) {
       if (pixels(property) <= atMostPixels && !get(property).matches(".*[1-9].*%")) {
         return true;
       }

@@ -44,6 +44,8 @@ record Look(
           "square",
           "disc");
 
+  private static final Set<String> NO_PICTURE = Set.of("", "none", "initial");
+
   enum Spaces {
     COLLAPSED,
     ONLY_LINES_KEPT,
@@ -69,11 +71,17 @@ record Look(
       String behind = or(style.get("background-color"), lower(element.attr("bgcolor")));
       behind = CssValues.colour(behind.isEmpty() ? CssValues.TRANSPARENT : behind);
       boolean hasPicture =
-          element.hasAttr("background") || !style.get("background-image").matches("none|initial|");
+          element.hasAttr("background") || !NO_PICTURE.contains(style.get("background-image"));
       return new Ink(
-          visibility.isEmpty() ? isVisible : !visibility.matches("hidden|collapse"),
+          visibility.isEmpty()
+              ? isVisible
+              : !visibility.equals("hidden") && !visibility.equals("collapse"),
           own.isEmpty() || own.equals("currentcolor") ? colour : CssValues.colour(own),
-          hasPicture ? "" : behind.matches("transparent|initial") ? background : behind);
+          hasPicture
+              ? ""
+              : behind.equals(CssValues.TRANSPARENT) || behind.equals("initial")
+                  ? background
+                  : behind);
     }
   }
 

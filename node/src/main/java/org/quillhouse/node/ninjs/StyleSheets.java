@@ -1,6 +1,7 @@
 package org.quillhouse.node.ninjs;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +25,7 @@ final class StyleSheets {
 
   private static final int SCREEN_PIXELS = 1_280;
   private static final int MAX_DEPTH = 8;
-  private static final Pattern CLASS = Pattern.compile("\\.([\\w-]++)");
+  private static final Pattern CLASS = Pattern.compile("\\.[\\w-]++");
   private static final Pattern WIDTH =
       Pattern.compile("\\( *(min|max)-(?:device-)?width *:(.*)\\)");
   private static final Pattern CHANGES_MEANING =
@@ -63,6 +64,7 @@ final class StyleSheets {
 
   private final Set<String> classes = new HashSet<>();
   private final Map<String, Declarations> attributes = new HashMap<>();
+  private final Map<String, List<String>> classKeys = new HashMap<>();
   private int order;
 
   StyleSheets(Element page, ReadingCost cost, Consumer<String> drop) {
@@ -85,8 +87,7 @@ final class StyleSheets {
 
   /// Whether the sheets speak of one of its classes, and so are those that were meant for it.
   boolean knowsClassOf(Element element) {
-    return !classes.isEmpty()
-        && element.classNames().stream().anyMatch(it -> classes.contains(lower(it)));
+    return !Collections.disjoint(classes, classKeysOf(element));
   }
 
   /// The values that win. The caller must not change them.
@@ -109,6 +110,16 @@ final class StyleSheets {
     all.forEach(it -> won.putAll(it.normal));
     all.forEach(it -> won.putAll(it.important));
     return won;
+  }
+
+  /// Such as `.note`. A page has few lists of classes, and has each many times.
+  private List<String> classKeysOf(Element element) {
+    List<String> known = classKeys.get(element.attr("class"));
+    if (known == null) {
+      known = element.classNames().stream().map(it -> "." + lower(it)).toList();
+      classKeys.put(element.attr("class"), known);
+    }
+    return known;
   }
 
   private Declarations declaredIn(String style) {
@@ -134,7 +145,7 @@ final class StyleSheets {
       addMatching(byKey, "#" + lower(element.id()), element, found);
     }
     if (element.hasAttr("class")) {
-      element.classNames().forEach(it -> addMatching(byKey, "." + lower(it), element, found));
+      classKeysOf(element).forEach(it -> addMatching(byKey, it, element, found));
     }
     found.sort(WEAKEST_FIRST);
     return found;
@@ -182,7 +193,7 @@ final class StyleSheets {
           } else if (head.startsWith("@")) {
             readAtRule(lower(head), body, within);
           } else {
-            CLASS.matcher(head).results().forEach(it -> classes.add(lower(it.group(1))));
+            CLASS.matcher(head).results().forEach(it -> classes.add(lower(it.group())));
             read(body, within.inner(selectorsOf(head, within.selectors), true, false));
           }
         });

@@ -2,14 +2,19 @@ package org.quillhouse.node.ninjs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.management.ThreadMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -242,6 +247,52 @@ class HtmlReaderTest {
     read(html);
 
     assertThat(THREADS.getCurrentThreadAllocatedBytes() - before).isLessThan(25L * html.length());
+  }
+
+  @Test
+  void aParagraphOfWordTakesAFewKilobytes() {
+    String html =
+        "<style>p.MsoNormal{margin:0cm;font-size:11.0pt}</style>"
+            + "<p class=MsoNormal><span style='font-size:12.0pt;font-family:Arial;color:black'>Toll<o:p></o:p></span></p>"
+                .repeat(5_000);
+    var bytes = new AtomicLong();
+
+    var _ = Bodies.read(bytes::set, HTML, html);
+
+    assertThat(bytes).hasValueLessThan(5_000 * 4_000);
+  }
+
+  @Test
+  void aSharedCaseWithAnyPartsChangedIsReadOrRefused() throws IOException {
+    List<String> pages =
+        Files.readAllLines(Path.of("src/test/resources/html-cases.txt")).stream()
+            .filter(it -> it.startsWith("<"))
+            .toList();
+    String signs = "\\\"'(){}[];:,.%#&*/!@~|<> \n\0\u2003-0e";
+    for (int seed = 0; seed < Integer.getInteger("seeds", 10_000); seed++) {
+      var random = new Random(seed * 0x9E3779B97F4A7C15L);
+      var html = new StringBuilder();
+      random.ints(3, 0, pages.size()).forEach(it -> html.append(pages.get(it)));
+      for (int changes = random.nextInt(8); changes > 0; changes--) {
+        int at = random.nextInt(html.length());
+        String other = pages.get(random.nextInt(pages.size()));
+        int from = random.nextInt(other.length());
+        html.replace(
+            at,
+            at + random.nextInt(4),
+            random.nextBoolean()
+                ? String.valueOf(signs.charAt(random.nextInt(signs.length())))
+                : other.substring(from, Math.min(other.length(), from + random.nextInt(1, 40))));
+      }
+
+      Throwable refusal =
+          catchThrowable(
+              () -> Html.of(read(random.nextInt(8) == 0 ? XHTML : HTML, html.toString())));
+
+      if (refusal != null) {
+        assertThat(refusal).as("seed %d: %s", seed, html).isInstanceOf(HttpProblem.class);
+      }
+    }
   }
 
   private FormattedText read(String html) {
