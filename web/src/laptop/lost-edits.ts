@@ -1,4 +1,13 @@
-import { type Author, type Edit, type History, type Id, packBatch, referencesOf } from "../text";
+import {
+  type Author,
+  type Edit,
+  type History,
+  type Id,
+  packBatch,
+  referencesOf,
+  transactionEnd,
+  type Version,
+} from "../text";
 import { Protocol } from "./protocol/protocol";
 import type { Receipt } from "./protocol/receipt";
 import type { Request } from "./protocol/request";
@@ -8,7 +17,8 @@ import type { Request } from "./protocol/request";
  * twin of Java's `LostEdits`.
  *
  * The laptop shows its receipts, and then only answers what the node fetches. Steps for which it has
- * no receipt that the node can check wait for their author, and so does whatever builds on them.
+ * no receipt that the node can check wait for their author, and so does whatever builds on them. If
+ * that author is the user, the laptop offers the steps itself, and the return begins again once they are saved.
  */
 export class LostEdits {
   /** Whether the node has yet to finish with the receipts that it was shown. */
@@ -25,6 +35,12 @@ export class LostEdits {
   readonly #firstLacked = new Map<Author, number>();
   /** For each author that the node is fetching, the next step to send. */
   #next = new Map<Author, number>();
+  /** For the user's authors, the first step that was not known to be saved when the return began. */
+  #firstOwnUnsaved = new Map<Author, number>();
+  /** The authors that the node has fetched. */
+  #fetched = new Set<Author>();
+  /** The user's steps for which it had to leave some of those behind. */
+  #neededOwn: readonly Id[] = [];
 
   constructor(
     user: string,
@@ -46,18 +62,33 @@ export class LostEdits {
   /** The users whose steps this laptop cannot return. */
   get awaitedUsers(): string[] {
     if (this.isReturning || !this.areLacked) return [];
-    return [...new Set([...this.#firstLacked.keys()].map(({ user }) => user))].sort();
+    const awaited = [...this.#firstLacked.keys()].filter(
+      (author) => this.#neededOwn.length === 0 || !this.#fetched.has(author),
+    );
+    return [...new Set(awaited.map(({ user }) => user))].sort();
+  }
+
+  /** Whether a step of the user's that held up the return has been saved, so that more can follow. */
+  mustBeginAgain(acknowledged: Version): boolean {
+    if (!this.areLacked || this.differs) return false;
+    return this.#neededOwn.some(({ author, number }) => number < (acknowledged.get(author) ?? 0));
   }
 
   /**
    * Shows the receipts for steps that are lacked, and all that an earlier cluster issued. Those
    * reveal a copy that differs, and tell the node whether the story has changed since the restore.
    */
-  begin(firstLacked: readonly Id[], receipts: readonly Receipt[], issuer: string): void {
+  begin(
+    firstLacked: readonly Id[],
+    firstUnacknowledged: Iterable<[Author, number]>,
+    receipts: readonly Receipt[],
+    issuer: string,
+  ): void {
+    this.#firstOwnUnsaved = new Map(firstUnacknowledged);
     const lacked = new Map(firstLacked.map(({ author, number }) => [author, number]));
     for (const [author, number] of lacked) {
-      if (author.user !== this.#user && number < this.#history.count(author))
-        this.#firstLacked.set(author, number);
+      if (author.user === this.#user) this.#firstOwnUnsaved.set(author, number);
+      else if (number < this.#history.count(author)) this.#firstLacked.set(author, number);
     }
     const shown = receipts.filter(
       (it) => it.issuer !== issuer || it.count > (lacked.get(it.author) ?? Infinity),
@@ -106,6 +137,19 @@ export class LostEdits {
     this.onSaved(firstUnsaved.map(({ author, number }) => ({ author, end: number })));
     this.isReturning = false;
     this.differs ||= differing.length > 0;
+    this.#fetched = new Set(firstUnsaved.map(({ author }) => author));
+    this.#neededOwn = firstUnsaved
+      .filter(({ author }) => this.#firstLacked.has(author))
+      .flatMap((step) => this.#transactionAt(step))
+      .flatMap(referencesOf)
+      .filter(({ author, number }) => number >= (this.#firstOwnUnsaved.get(author) ?? Infinity));
+  }
+
+  #transactionAt({ author, number }: Id): Edit[] {
+    return this.#history
+      .editsOf(author, number, Infinity)
+      .slice(0, 1)
+      .flatMap((first) => this.#history.editsOf(author, number, transactionEnd(first)));
   }
 
   /** The cluster has saved these authors this far, whoever brought the steps. */

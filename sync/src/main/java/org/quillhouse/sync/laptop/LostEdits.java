@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Receipt;
@@ -22,7 +23,8 @@ import org.quillhouse.text.history.History;
 ///
 /// The laptop shows its receipts, and then only answers what the node fetches. Steps for which it
 /// has no receipt that the node can check wait for their author, and so does whatever builds on
-/// them.
+/// them. If that author is the user, the laptop offers the steps itself, and the return begins again
+/// once they are saved.
 final class LostEdits {
   private final String user;
   private final Supplier<History> history;
@@ -34,6 +36,15 @@ final class LostEdits {
 
   /// For each author that the node is fetching, the next step to send.
   private final Map<Author, Integer> next = new HashMap<>();
+
+  /// For the user's authors, the first step that was not known to be saved when the return began.
+  private final Map<Author, Integer> firstOwnUnsaved = new HashMap<>();
+
+  /// The authors that the node has fetched.
+  private List<Author> fetched = List.of();
+
+  /// The user's steps for which it had to leave some of those behind.
+  private List<Id> neededOwn = List.of();
 
   private boolean isReturning;
   private boolean differs;
@@ -63,19 +74,35 @@ final class LostEdits {
 
   /// The users whose steps this laptop cannot return.
   List<String> awaitedUsers() {
-    return isReturning
-        ? List.of()
-        : firstLacked.keySet().stream().map(Author::user).distinct().sorted().toList();
+    return firstLacked.keySet().stream()
+        .filter(author -> !isReturning && (neededOwn.isEmpty() || !fetched.contains(author)))
+        .map(Author::user)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /// Whether a step of the user's that held up the return has been saved, so that more can follow.
+  boolean mustBeginAgain(ToIntFunction<Author> acknowledged) {
+    return areLacked()
+        && !differs
+        && neededOwn.stream().anyMatch(it -> it.number() < acknowledged.applyAsInt(it.author()));
   }
 
   /// Shows the receipts for steps that are lacked, and all that an earlier cluster issued. Those
   /// reveal a copy that differs, and tell the node whether the story has changed since the restore.
-  void begin(List<Id> lackedSteps, List<Receipt> receipts, long issuer) {
+  void begin(
+      List<Id> lackedSteps,
+      Map<Author, Integer> firstUnacknowledged,
+      List<Receipt> receipts,
+      long issuer) {
+    firstOwnUnsaved.putAll(firstUnacknowledged);
     var lacked = new HashMap<Author, Integer>();
     for (Id step : lackedSteps) {
       lacked.put(step.author(), step.number());
-      if (!step.author().user().equals(user)
-          && step.number() < history.get().count(step.author())) {
+      if (step.author().user().equals(user)) {
+        firstOwnUnsaved.put(step.author(), step.number());
+      } else if (step.number() < history.get().count(step.author())) {
         firstLacked.put(step.author(), step.number());
       }
     }
@@ -126,6 +153,21 @@ final class LostEdits {
     firstUnsaved.forEach(step -> onSaved(step.author(), step.number()));
     isReturning = false;
     differs |= !differing.isEmpty();
+    fetched = firstUnsaved.stream().map(Id::author).toList();
+    neededOwn =
+        firstUnsaved.stream()
+            .filter(step -> firstLacked.containsKey(step.author()))
+            .flatMap(step -> transactionAt(step).stream())
+            .flatMap(edit -> Prerequisites.referencesOf(edit).stream())
+            .filter(it ->
+                it.number() >= firstOwnUnsaved.getOrDefault(it.author(), Integer.MAX_VALUE))
+            .toList();
+  }
+
+  private List<Edit> transactionAt(Id step) {
+    Edit first = history.get().firstEditOf(step.author(), step.number(), Integer.MAX_VALUE);
+    int end = Math.max(first.end(), first.number() + first.transactionSteps());
+    return history.get().editsOf(step.author(), step.number(), end);
   }
 
   /// The cluster has saved `count` steps of `author`, whoever brought them.

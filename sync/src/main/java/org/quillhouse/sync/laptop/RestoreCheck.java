@@ -18,8 +18,9 @@ final class RestoreCheck {
   private final Consumer<String> bringIntoMemory;
   private final TreeSet<String> unchecked = new TreeSet<>();
 
-  /// Those of them that are closed until an admin confirms. They stay in memory, but let others by.
-  private final Set<String> closed = new HashSet<>();
+  /// Those of them that wait for an admin to confirm, or for the user's own edits to be saved. They
+  /// stay in memory, but let others by.
+  private final Set<String> waiting = new HashSet<>();
 
   private ClusterIdentity cluster = ClusterIdentity.NONE;
 
@@ -35,7 +36,7 @@ final class RestoreCheck {
     }
     cluster = reached;
     unchecked.clear();
-    closed.clear();
+    waiting.clear();
     unchecked.addAll(context.folderIndex().storiesFromBefore(reached));
     advance();
     return true;
@@ -55,8 +56,9 @@ final class RestoreCheck {
     if (!awaits(story) || localStory.isOfUnrelatedCluster()) {
       return false;
     }
-    if (localStory.awaitsAdmin()) {
-      if (closed.add(story)) {
+    if (localStory.awaitsAdmin()
+        || (isHere && localStory.isStranded() && localStory.hasEditsToSend())) {
+      if (waiting.add(story)) {
         advance();
       }
       return true;
@@ -78,7 +80,7 @@ final class RestoreCheck {
 
   /// Nothing more can be done for `story`.
   void finish(String story) {
-    closed.remove(story);
+    waiting.remove(story);
     if (unchecked.remove(story)) {
       advance();
     }
@@ -86,7 +88,7 @@ final class RestoreCheck {
 
   private void advance() {
     unchecked.stream()
-        .filter(it -> !closed.contains(it))
+        .filter(it -> !waiting.contains(it))
         .limit(STORIES_AT_ONCE)
         .toList()
         .forEach(bringIntoMemory);

@@ -587,9 +587,18 @@ final class Subscription implements NodeConnection.Stream {
       refusals = 0;
       elsewhereUntilMillis = Long.MIN_VALUE;
     }
-    offer();
+    offerOrReturnAgain();
     connection.failover().onProgress();
     localStory.settle();
+  }
+
+  private void offerOrReturnAgain() {
+    if (lostEdits.mustBeginAgain(this::acknowledged)) {
+      localStory.unsubscribe(true);
+      localStory.subscribe(connection);
+    } else {
+      offer();
+    }
   }
 
   /// This opens the window as an acknowledgement does, but saves nothing.
@@ -675,7 +684,11 @@ final class Subscription implements NodeConnection.Stream {
     localStory.onLacked(firstLacked);
     ClusterIdentity cluster = connection.cluster();
     if (!firstLacked.isEmpty() || !context.folderIndex().isSavedAt(localStory.copy(), cluster)) {
-      lostEdits.begin(firstLacked, localStory.stored().receipts(), cluster.issuer());
+      lostEdits.begin(
+          firstLacked,
+          localStory.stored().unsavedEdits().firstUnacknowledged(),
+          localStory.stored().receipts(),
+          cluster.issuer());
     }
   }
 
@@ -691,7 +704,7 @@ final class Subscription implements NodeConnection.Stream {
   private void onReturned(Reply.Returned returned) {
     lostEdits.onReturned(returned.firstUnsaved(), returned.differing());
     tellWhoIsAwaited();
-    offer();
+    offerOrReturnAgain();
     localStory.settle();
   }
 

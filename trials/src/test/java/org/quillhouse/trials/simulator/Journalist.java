@@ -100,7 +100,7 @@ final class Journalist implements LaptopListener {
     return started;
   }
 
-  private OpenStory open(String storyId) {
+  OpenStory open(String storyId) {
     var opened = new ArrayList<OpenStory>();
     laptop.open(storyId, opened::add, failure -> fail(failure));
     cluster.millisUntil(() -> !opened.isEmpty());

@@ -84,6 +84,69 @@ class RestoreIsAMergeTest {
     assertThat(saved().text()).isEqualTo("Verdict: not guilty.");
   }
 
+  /// A story that is sent in the background leaves memory before the receipt for those words comes.
+  @Test
+  void aCorrectionComesBackThoughItBuildsOnWordsThatWereSentFromAClosedStory() {
+    Journalist ana = arrive("ana");
+    Journalist ben = arrive("ben");
+    ben.typeAfter("", "Train crash.");
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    ben.typeAfter("crash.", " Dead: 12.");
+    ana.laptop.offline();
+    ana.typeAfter("12.", " Police are there.");
+    ana.story.close();
+    ana.laptop.online();
+    cluster.millisUntil(() -> ben.screen().endsWith("there."));
+    ben.delete("12");
+    ben.typeAfter("Dead: ", "31");
+    ana.story = ana.open(STORY);
+    cluster.millisUntil(() -> ana.screen().contains("31"));
+    ana.story.close();
+    Stream.of(ana, ben).forEach(it -> it.laptop.offline());
+    cluster.restore(STORY, backup, true);
+
+    ana.laptop.online();
+    cluster.pass(5_000);
+
+    assertThat(saved().text()).isEqualTo("Train crash. Dead: 31. Police are there.");
+    assertThat(ana.refusals).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aClosedStoryComesBackWholeWithNoReceiptOfTheUsersOwnWhileNodesRestart(int seed) {
+    cluster = new UncheckedCluster(3, HEAP_BYTES, seed);
+    SeededRandom random = cluster.random.fork();
+    List<Journalist> all = Stream.of("ana", "ana", "ben", "cleo").map(this::arrive).toList();
+    var oracle = new ScreenOracle();
+    for (int turn = 0; turn < 20; turn++) {
+      edit(random.pick(all), random, oracle);
+      cluster.pass(random.scaled(1, 400));
+    }
+    checkOnceAllAgree(all, oracle);
+    String before = saved().text();
+    Journalist ana = all.getFirst();
+    ana.story.close();
+    ana.tampering =
+        request ->
+            request instanceof Request.ShowReceipts(int id, boolean more, var receipts)
+                ? new Request.ShowReceipts(
+                    id,
+                    more,
+                    receipts.stream().filter(it -> !it.author().user().equals("ana")).toList())
+                : request;
+    all.forEach(it -> it.laptop.offline());
+    cluster.restore(STORY, List.of(), true);
+
+    ana.laptop.online();
+    cluster.pass(random.scaled(1, 2_000));
+    cluster.restart(random.pick(cluster.servers));
+    cluster.pass(20_000);
+
+    assertThat(saved().text()).isEqualTo(before);
+    assertThat(ana.refusals).noneMatch(it -> it.contains("awaits"));
+  }
+
   /// The node fetches each batch twice, and checks the receipts against the first.
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
