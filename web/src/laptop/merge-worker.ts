@@ -17,6 +17,8 @@ addEventListener("message", ({ data }: MessageEvent<MergeRequest>) => {
   }
 });
 
+postMessage("started");
+
 function buffersIn(value: unknown, found: Set<ArrayBufferLike>): Set<ArrayBufferLike> {
   if (ArrayBuffer.isView(value)) {
     if (value.byteLength >= LEAST_HANDED_BYTES) found.add(value.buffer);

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { UploadTurns } from "../../src/laptop/connection/upload-turns";
-import { mergeInThisThread, type StartMerger } from "../../src/laptop/merger";
+import { mergeInThisThread, mergeInWorker, type StartMerger } from "../../src/laptop/merger";
 import { readReceipts } from "../../src/laptop/protocol/receipt";
 import type { Notices } from "../../src/page/notices";
 import { reportLargeDeletes } from "../../src/page/review/large-deletes";
@@ -20,8 +20,17 @@ const [LIVE, EDITS] = [6, 7];
 const REPORTER = Author.of("ben", "1".repeat(16));
 const TYPIST = Author.of("cy", "2".repeat(16));
 
+/** A worker whose script has yet to come. */
+class LoadingWorker {
+  onmessage = (_: { data: unknown }) => {};
+  onerror = () => {};
+  messages = 0;
+  postMessage = () => void this.messages++;
+  terminate = () => {};
+}
+
 /** @param merging if "held", each bulk merge ends only when the test says how */
-async function liveStory(merging?: "held") {
+async function liveStory(merging?: "held" | "in workers") {
   const [machine, fixture] = [new Machine(undefined, "a1"), new LaptopFixture()];
   const mergers: { release(): void; fail(): void }[] = [];
   const held: StartMerger = (base, onDone) => {
@@ -29,9 +38,10 @@ async function liveStory(merging?: "held") {
     const finish = () => mergers.push({ release: merger.finish, fail: () => onDone("failed") });
     return { ...merger, finish };
   };
-  const editor = await (await fixture.tab(machine, merging && { startMerger: held })).open(
-    "budget",
-  );
+  const workers: LoadingWorker[] = [];
+  const newWorker = () => workers[workers.push(new LoadingWorker()) - 1] as unknown as Worker;
+  const startMerger = merging === "held" ? held : mergeInWorker(newWorker, fixture);
+  const editor = await (await fixture.tab(machine, merging && { startMerger })).open("budget");
   const { story } = editor;
   const node = fixture.last;
   node.welcome();
@@ -46,7 +56,7 @@ async function liveStory(merging?: "held") {
         )
         .toBytes(),
     );
-  return { machine, fixture, editor, story, stream, mergers };
+  return { machine, fixture, editor, story, stream, mergers, workers };
 }
 
 /** Pages of a thousand keys, none of which goes on from the last. */
@@ -160,6 +170,58 @@ test("if a merge's worker fails, the tab applies its pages itself", async () => 
   fixture.pass(1_000);
 
   expect([editor.shown.length, mergers.length]).toEqual([5_000, 1]);
+});
+
+test.each(["hangs", "is refused"])(
+  "a backlog shows though its worker's script %s, and workers are used again once one starts",
+  async (fault) => {
+    const { fixture, editor, story, stream, workers } = await liveStory("in workers");
+    const pages = backlog(15);
+    let updates = 0;
+    story.onChange(() => updates++);
+    const merge = (millis: number) => {
+      for (const page of pages.splice(0, 5)) stream(page);
+      fixture.pass(millis);
+    };
+
+    merge(100);
+    expect(story.isBehind).toBe(true);
+    if (fault === "is refused") workers[0]?.onerror();
+    fixture.pass(1_500);
+    expect([editor.shown.length, updates, story.isBehind]).toEqual([5_000, 1, false]);
+    merge(300);
+    expect([editor.shown.length, workers.length]).toEqual([10_000, 2]);
+
+    workers[1]?.onmessage({ data: "started" });
+    merge(300);
+    expect(workers[2]?.messages).toBeGreaterThan(0);
+  },
+);
+
+test("a worker that has started may take its time", async () => {
+  const { fixture, editor, story, stream, workers } = await liveStory("in workers");
+  for (const page of backlog(5)) stream(page);
+  fixture.pass(100);
+
+  workers[0]?.onmessage({ data: "started" });
+  fixture.pass(1_500);
+
+  expect([editor.shown, workers.length, story.isBehind]).toEqual(["", 1, true]);
+});
+
+test("a story is behind while an input method keeps a colleague's key waiting", async () => {
+  const { fixture, story, stream } = await liveStory();
+  let isComposing = true;
+  story.guard({ isActive: () => isComposing, wouldDisturb: () => true });
+
+  stream(encodeBatch([new Replica().insert(TYPIST, 0, "k", 0)]));
+  expect(story.isBehind).toBe(false);
+  fixture.pass(600);
+  expect(story.isBehind).toBe(true);
+  isComposing = false;
+  fixture.pass(60);
+
+  expect([story.text(), story.isBehind]).toEqual(["k", false]);
 });
 
 test("a bulk merge that has a clone's steps under this tab's unsaved ids is dropped, and both writers' words are kept", async () => {

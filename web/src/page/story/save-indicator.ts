@@ -66,7 +66,7 @@ export class SaveIndicator {
       storageFailed: storageFailure !== undefined,
       isUnread: this.#story.isUnread,
       hasSpareKeys: this.#laptop.spareKeys.some(({ story }) => story === this.#story.id),
-      live: this.#story.live,
+      live: this.#story.live && !this.#story.isBehind,
       isBlank: this.#story.isBlank,
       isEmbargoUnentered: isEmbargoUnentered(this.#story),
       refusal: this.#story.refusal,
