@@ -1,4 +1,12 @@
-import { Author, type BatchOutline, type Edit, type Replica, type Version } from "../text";
+import {
+  Author,
+  type BatchOutline,
+  type Edit,
+  type MergedReplica,
+  type Replica,
+  type SectionRange,
+  type Version,
+} from "../text";
 import type { Clock } from "./clock";
 import type { MergeOutcome, Merger, StartMerger } from "./merger";
 
@@ -35,6 +43,10 @@ export class BulkRun<T> {
   readonly base: Version;
   readonly beganAtMillis: number;
   state: "collecting" | "finishing" | MergeOutcome = "collecting";
+  /** Made once, at the first try to take the outcome. */
+  result: MergedReplica | undefined;
+  /** The change for which the result had to wait at the last try. */
+  obstacle: SectionRange | undefined;
   readonly #clock: Clock;
   readonly #merger: Merger;
   #lastPageMillis: number;

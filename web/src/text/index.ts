@@ -1,6 +1,6 @@
 /** The CRDT: the twin of the Java module `text`, with the same rules and the same bytes. */
 
-export { type Adoption, adoptMerged, type ManySteps } from "./bulk/adoption";
+export { type Adoption, type ManySteps, MergedReplica } from "./bulk/adoption";
 export { type BadBatch, type BatchOutline, BulkMerge, type Merged } from "./bulk/bulk-merge";
 export type { Range } from "./bulk/difference";
 export { AuthorTable } from "./codec/author-table";

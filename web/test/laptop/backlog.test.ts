@@ -148,6 +148,30 @@ test("a bulk merge waits for an input method, and is shown once that has ended",
   expect(editor.shown).toHaveLength(5_000);
 });
 
+test.each([
+  { place: "far from", guarded: 10, waits: false },
+  { place: "beside", guarded: 1_000, waits: true },
+])("a bulk merge $place an unfinished word waits: $waits", async ({ guarded, waits }) => {
+  const { fixture, editor, story, stream } = await liveStory();
+  const reporters = new Replica();
+  stream(encodeBatch([reporters.insert(REPORTER, 0, "o".repeat(1_000), 0)]));
+  fixture.pass(100);
+  let isComposing = true;
+  const wouldDisturb = (from: number, to: number) => from <= guarded && guarded <= to;
+  story.guard({ isActive: () => isComposing, wouldDisturb });
+
+  for (const at of [1_000, 900, 800, 700, 600])
+    stream(packBatch(Array.from({ length: 1_000 }, () => reporters.insert(REPORTER, at, "x", 0))));
+  fixture.pass(500);
+  expect(editor.shown).toHaveLength(waits ? 1_000 : 6_000);
+  editor.type("word", 10);
+  isComposing = false;
+  fixture.pass(60);
+
+  expect(editor.shown).toBe(reporters.textOf("body").replace(/^.{10}/, "$&word"));
+  expect(story.text()).toBe(editor.shown);
+});
+
 test("the pages before a damaged one are merged, and the tab then leaves that node", async () => {
   const { fixture, editor, stream } = await liveStory();
   const node = fixture.last;

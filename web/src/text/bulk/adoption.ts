@@ -31,48 +31,69 @@ export interface Adoption {
 }
 
 /**
- * Has `replica` grow into the result of a `BulkMerge`, and keep the edits that it has gained meanwhile.
- * The two must have the same content for any step that both have.
- *
- * @param base the version of `replica` that the merge began with
- * @param exact as for `Difference.add`, in the body
+ * The result of a `BulkMerge`, on its way into the replica that it began with. That replica keeps the edits
+ * that it has gained meanwhile. The two must have the same content for any step that both have.
  */
-export function adoptMerged(
-  replica: Replica,
-  base: Version,
-  merged: Merged,
-  exact?: readonly Range[],
-): Adoption {
-  const { history } = replica;
-  const larger = Replica.of(merged.replica);
-  const since: SectionChange[] = [];
-  for (const edit of history.lacking((author) => base.get(author) ?? 0, Infinity)) {
-    const { kind } = larger.apply(edit, since);
-    checkState(kind === "applied" || kind === "duplicate", "an edit does not apply after a merge");
+export class MergedReplica {
+  readonly #replica: Replica;
+  readonly #base: Version;
+  readonly #merged: Merged;
+  readonly #larger: Replica;
+  /** What the edits that were gained meanwhile have done to the merged texts. */
+  readonly #since: SectionChange[] = [];
+
+  /** @param base the version of `replica` that the merge began with */
+  constructor(replica: Replica, base: Version, merged: Merged) {
+    this.#replica = replica;
+    this.#base = base;
+    this.#merged = merged;
+    this.#larger = Replica.of(merged.replica);
   }
-  const difference = new Difference(replica.tree, larger.tree);
-  for (const section of SECTIONS) {
-    const own = since.filter((change) => change.section === section);
-    difference.add(
-      section,
-      patched(merged.texts[section], own),
-      section === "body" ? exact : undefined,
+
+  /**
+   * What taking it would change just now. O(story).
+   *
+   * @param exact as for `Difference.add`, in the body
+   */
+  difference(exact?: readonly Range[]): Difference {
+    const gained = this.#replica.history.lacking((author) => this.#base.get(author) ?? 0, Infinity);
+    for (const edit of gained) {
+      const { kind } = this.#larger.apply(edit, this.#since);
+      checkState(
+        kind === "applied" || kind === "duplicate",
+        "an edit does not apply after a merge",
+      );
+    }
+    const difference = new Difference(this.#replica.tree, this.#larger.tree);
+    for (const section of SECTIONS) {
+      const own = this.#since.filter((change) => change.section === section);
+      difference.add(
+        section,
+        patched(this.#merged.texts[section], own),
+        section === "body" ? exact : undefined,
+      );
+    }
+    return difference;
+  }
+
+  /** Has the replica grow into it. It must have had no edit since `difference` was made. */
+  adopt(difference: Difference): Adoption {
+    const [{ history }, larger] = [this.#replica, this.#larger];
+    const steps = larger.history.logs.all.flatMap(({ author, count: end }): ManySteps[] => {
+      const number = history.count(author);
+      if (number === end) return [];
+      const [stamp, removed] = [
+        firstStamp(larger.history, author, number),
+        difference.removed.get(author) ?? 0,
+      ];
+      return [{ kind: "many", author, number, end, stamp, removed }];
+    });
+    const nonTextEdits = (decodeBatch(this.#merged.nonTextEdits, Infinity) as NonTextEdit[]).filter(
+      ({ author, number }) => number >= history.count(author),
     );
+    this.#replica.growInto(larger, nonTextEdits);
+    return { changes: difference.changes, steps, nonTextEdits };
   }
-  const steps = larger.history.logs.all.flatMap(({ author, count: end }): ManySteps[] => {
-    const number = history.count(author);
-    if (number === end) return [];
-    const [stamp, removed] = [
-      firstStamp(larger.history, author, number),
-      difference.removed.get(author) ?? 0,
-    ];
-    return [{ kind: "many", author, number, end, stamp, removed }];
-  });
-  const nonTextEdits = (decodeBatch(merged.nonTextEdits, Infinity) as NonTextEdit[]).filter(
-    ({ author, number }) => number >= history.count(author),
-  );
-  replica.growInto(larger, nonTextEdits);
-  return { changes: difference.changes, steps, nonTextEdits };
 }
 
 function firstStamp(

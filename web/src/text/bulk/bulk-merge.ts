@@ -32,7 +32,7 @@ export interface BadBatch {
 /**
  * Merges many edits into a copy of a history, and orders the text once at the end: the twin of Java's `BulkMerge`.
  * That costs O(story), but for each edit a small part of what placing it does. It takes and gives only plain
- * data, so it can run on another thread. `adoptMerged` puts the result in a replica's place.
+ * data, so it can run on another thread. `MergedReplica` puts the result in a replica's place.
  */
 export class BulkMerge {
   readonly #replica: Replica;

@@ -28,6 +28,8 @@ export interface Range {
  */
 export class Difference {
   readonly changes: SectionChange[] = [];
+  /** For each change, what it replaces in the earlier text. */
+  readonly replaced: ({ readonly section: Section } & Range)[] = [];
   /** How many of the earlier text's units each author's deletes have taken. */
   readonly removed = new Map<Author, number>();
   readonly #earlier: PieceTree;
@@ -150,6 +152,7 @@ export class Difference {
 
   #flush(): void {
     if (this.#oldFrom < 0) return;
+    this.replaced.push({ section: this.#section, from: this.#oldFrom, to: this.#oldTo });
     this.changes.push({
       section: this.#section,
       at: this.#newFrom,

@@ -1,7 +1,7 @@
 import {
-  adoptMerged,
   BulkMerge,
   type Edit,
+  MergedReplica,
   packBatch,
   type Range,
   type Replica,
@@ -14,5 +14,8 @@ export function beginBulkMerge(replica: Replica, pages: readonly (readonly Edit[
   merge.addAll(pages.map(packBatch));
   const merged = structuredClone(merge.finish());
   if ("badAt" in merged) throw new Error(`page ${merged.badAt} does not apply`);
-  return (exact?: readonly Range[]) => adoptMerged(replica, base, merged, exact);
+  return (exact?: readonly Range[]) => {
+    const result = new MergedReplica(replica, base, merged);
+    return result.adopt(result.difference(exact));
+  };
 }
