@@ -6,6 +6,11 @@ export interface AuthorInUse {
   readonly stepsMade: number;
 }
 
+/** The same, when the tab closed the story. Storage need not remember how many were saved. */
+export interface EarlierAuthor extends AuthorInUse {
+  readonly stepsSaved: number;
+}
+
 /**
  * The author under which one tab edits one story. It is drawn at random, and never read from
  * storage (R8).

@@ -5,7 +5,7 @@ import { CoalescingTimer } from "./coalescing-timer";
 import { browserNetwork } from "./connection/browser-network";
 import { Failover } from "./connection/failover";
 import { type Network, ownPath, webSockets } from "./connection/network";
-import type { AuthorInUse } from "./current-author";
+import type { EarlierAuthor } from "./current-author";
 import type { LaptopContext } from "./laptop-context";
 import { Listeners } from "./listeners";
 import { LocalStory, type LocalStoryOwner } from "./local-story";
@@ -68,7 +68,7 @@ export class Laptop {
   readonly #open = new Map<string, Promise<Story>>();
   readonly #storageFailures = new Map<string, string>();
   /** By story. A run goes on over a close only if its author does. */
-  readonly #closedAuthors = new Map<string, AuthorInUse>();
+  readonly #closedAuthors = new Map<string, EarlierAuthor>();
   /** By story, when each that was stuck last gave up its place in memory. */
   readonly #gaveWayAtMillis = new Map<string, number>();
   readonly #closing = new Set<Promise<void>>();
@@ -339,7 +339,7 @@ export class Laptop {
   #onConnection(): void {
     const connection = this.#failover.current;
     for (const localStory of [...this.#localStories.values()])
-      if (localStory.isLoaded) localStory.resubscribe(connection, true);
+      if (localStory.isLoaded) localStory.moveTo(connection);
     if (connection) this.#deferral = undefined;
     if (connection) void this.#sweep(0);
     this.#listeners.tell();

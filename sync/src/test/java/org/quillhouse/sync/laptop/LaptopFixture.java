@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
@@ -132,6 +133,8 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
   final List<String> damaged = new ArrayList<>();
   final List<String> filesRead = new ArrayList<>();
   long syncMillis = 1;
+  long backgroundMillis;
+  boolean hasRoomToMerge = true;
   int renames;
 
   private final PriorityQueue<Task> tasks =
@@ -279,6 +282,19 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
   @Override
   public void schedule(long delayMillis, Runnable task) {
     tasks.add(new Task(nowMillis + delayMillis, scheduled++, task));
+  }
+
+  @Override
+  public <T> void inBackground(Supplier<T> work, Consumer<T> then) {
+    schedule(backgroundMillis, () -> then.accept(work.get()));
+  }
+
+  @Override
+  public <T> Supplier<T> ahead(Supplier<T> part) {
+    if (!hasRoomToMerge) {
+      throw new OutOfMemoryError();
+    }
+    return Clock.super.ahead(part);
   }
 
   @Override
