@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quillhouse.sync.Clock;
 
-/// Real time, for a state machine that lives on `loop`.
-record LoopClock(EventLoop loop) implements Clock {
+/// Real time, for a state machine that lives on `loop`. Its tasks run through `guard`.
+record LoopClock(EventLoop loop, FailureGuard guard) implements Clock {
   private static final long ORIGIN_NANOS = System.nanoTime();
 
   /// Shared by a process's laptops. Its threads are daemons, and end when they are idle. They have
@@ -46,7 +46,7 @@ record LoopClock(EventLoop loop) implements Clock {
   public <T> void inBackground(Supplier<T> work, Consumer<T> then) {
     var result = CompletableFuture.supplyAsync(work, BACKGROUND);
     // `join` throws on the loop whatever the work threw.
-    var _ = result.whenComplete((_, _) -> loop.execute(() -> then.accept(result.join())));
+    var _ = result.whenComplete((_, _) -> guard.execute(() -> then.accept(result.join())));
   }
 
   @Override
@@ -57,10 +57,10 @@ record LoopClock(EventLoop loop) implements Clock {
   @Override
   public void schedule(long delayMillis, Runnable task) {
     if (delayMillis == 0) {
-      loop.execute(task);
+      guard.execute(task);
     } else {
       // A scheduled task's exception would vanish into its future. A plain task's is logged.
-      loop.schedule(() -> loop.execute(task), delayMillis, TimeUnit.MILLISECONDS);
+      loop.schedule(() -> guard.execute(task), delayMillis, TimeUnit.MILLISECONDS);
     }
   }
 }

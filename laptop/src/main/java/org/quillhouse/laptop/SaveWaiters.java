@@ -74,6 +74,14 @@ final class SaveWaiters implements LaptopListener {
     failAll("the laptop's disk has failed: " + reason);
   }
 
+  /// It is logged too, since a program need not have a listener.
+  @Override
+  public void onFailure(String reason) {
+    LOG.log(System.Logger.Level.ERROR, reason);
+    Callbacks.tell(listener, it -> it.onFailure(reason));
+    failAll(reason);
+  }
+
   void failAll(String reason) {
     finish(_ -> true, reason);
   }

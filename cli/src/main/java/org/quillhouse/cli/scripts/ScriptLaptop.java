@@ -78,5 +78,10 @@ public final class ScriptLaptop implements AutoCloseable {
     public void onDiskFailure(String reason) {
       refusal = "cannot write a temporary file: " + reason;
     }
+
+    @Override
+    public void onFailure(String reason) {
+      refusal = reason;
+    }
   }
 }

@@ -46,7 +46,7 @@ public final class TailCommand implements Callable<Integer> {
     while (!System.out.checkError()) {
       Thread.sleep(1000);
       try {
-        Optional<String> end = troubles.diskFailure.or(story::whyClosed);
+        Optional<String> end = troubles.failure.or(story::whyClosed);
         if (end.isPresent()) {
           throw new SetupException(end.get());
         } else if (!story.isLive()) {
@@ -71,11 +71,16 @@ public final class TailCommand implements Callable<Integer> {
   /// Otherwise a `tail` that is turned away, or whose laptop has halted, would look like a quiet
   /// story.
   private static final class Troubles implements LaptopListener {
-    private volatile Optional<String> diskFailure = Optional.empty();
+    private volatile Optional<String> failure = Optional.empty();
 
     @Override
     public void onDiskFailure(String reason) {
-      diskFailure = Optional.of("cannot write its copy in the temporary folder: " + reason);
+      failure = Optional.of("cannot write its copy in the temporary folder: " + reason);
+    }
+
+    @Override
+    public void onFailure(String reason) {
+      failure = Optional.of(reason);
     }
 
     @Override

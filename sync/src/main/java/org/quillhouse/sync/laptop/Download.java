@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.CoalescingTimer;
@@ -77,6 +78,12 @@ final class Download {
     READY
   }
 
+  private enum Outcome {
+    APPLIED,
+    MALFORMED,
+    OUT_OF_MEMORY
+  }
+
   private final Clock clock;
   private final NodeConnection connection;
   private final int subscriptionId;
@@ -96,6 +103,7 @@ final class Download {
   private @Nullable Runnable whenCaughtUp;
   private boolean isCaughtUp;
   private boolean isAbandoned;
+  private boolean hasRoomToMerge = true;
 
   private MergeState state = MergeState.NONE;
 
@@ -288,7 +296,8 @@ final class Download {
   }
 
   private boolean isWorthMerging() {
-    return waitingEdits * SPANS_PER_EDIT > history().spanCount()
+    return hasRoomToMerge
+        && waitingEdits * SPANS_PER_EDIT > history().spanCount()
         && waitingEdits >= backlogEdits
         && !localStory.awaitsLostEdits();
   }
@@ -313,14 +322,37 @@ final class Download {
     unmergedBytes = 0;
     hasUnmergedPage = false;
     long beganMillis = clock.nowMillis();
+    Supplier<Boolean> step = localStory.stored().nextStep(begun, more, goal);
     clock.inBackground(
-        localStory.stored().nextStep(begun, more, goal),
-        hasApplied -> {
+        () -> outcomeOf(step),
+        outcome -> {
           if (merge == begun) {
-            // One that is malformed is found again, once those before it have been applied.
-            connection.guard(hasApplied ? () -> onStepped(goal, beganMillis) : this::finish);
+            connection.guard(
+                switch (outcome) {
+                  case APPLIED -> () -> onStepped(goal, beganMillis);
+                  // It is found again, once those before it have been applied.
+                  case MALFORMED -> this::finish;
+                  case OUT_OF_MEMORY -> this::giveUpMerging;
+                });
           }
         });
+  }
+
+  private static Outcome outcomeOf(Supplier<Boolean> step) {
+    try {
+      return step.get() ? Outcome.APPLIED : Outcome.MALFORMED;
+    } catch (OutOfMemoryError _) {
+      // Only the copy is harmed.
+      return Outcome.OUT_OF_MEMORY;
+    }
+  }
+
+  /// Placing the edits one by one needs no copy. That begins in a later turn, when the copy is
+  /// free.
+  private void giveUpMerging() {
+    hasRoomToMerge = false;
+    dropMerge();
+    reviewWhenDue();
   }
 
   private BulkMerge.Goal goal() {

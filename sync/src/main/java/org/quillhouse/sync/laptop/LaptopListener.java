@@ -27,4 +27,10 @@ public interface LaptopListener {
 
   /// The laptop takes no more edits, since it could not keep them.
   default void onDiskFailure(String reason) {}
+
+  /// The laptop has closed its stories and takes no more edits, since its own work has failed, as
+  /// for want of memory. Its folder keeps what is unsaved. By default this counts as a failed disk.
+  default void onFailure(String reason) {
+    onDiskFailure(reason);
+  }
 }

@@ -23,8 +23,8 @@ import org.quillhouse.text.history.History;
 ///
 /// The laptop shows its receipts, and then only answers what the node fetches. Steps for which it
 /// has no receipt that the node can check wait for their author, and so does whatever builds on
-/// them. If that author is the user, the laptop offers the steps itself, and the return begins again
-/// once they are saved.
+/// them. If that author is the user, the laptop offers the steps itself, and the return begins
+/// again once they are saved.
 final class LostEdits {
   private final String user;
   private final Supplier<History> history;
@@ -159,8 +159,8 @@ final class LostEdits {
             .filter(step -> firstLacked.containsKey(step.author()))
             .flatMap(step -> transactionAt(step).stream())
             .flatMap(edit -> Prerequisites.referencesOf(edit).stream())
-            .filter(it ->
-                it.number() >= firstOwnUnsaved.getOrDefault(it.author(), Integer.MAX_VALUE))
+            .filter(
+                it -> it.number() >= firstOwnUnsaved.getOrDefault(it.author(), Integer.MAX_VALUE))
             .toList();
   }
 

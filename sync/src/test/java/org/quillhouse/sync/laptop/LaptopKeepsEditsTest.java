@@ -318,6 +318,39 @@ class LaptopKeepsEditsTest {
   }
 
   @Test
+  void aBacklogThatThereIsNoRoomToMergeIsPlacedEditByEdit() {
+    fixture.hasRoomToMerge = false;
+    OpenStory story = fixture.open(fixture.start(false), "budget");
+    Call node = fixture.calls.getFirst();
+    var bens = new Replica();
+    List<Edit> page =
+        Stream.<Edit>generate(() -> bens.insert(BEN, 0, "b", 0)).limit(2_000).toList();
+
+    node.say(new Reply.Edits(1, Batch.pack(page), List.of()));
+    fixture.pass(200);
+    node.say(new Reply.Edits(1, Batch.encode(List.of(bens.insert(BEN, 9, "31", 0))), List.of()));
+
+    assertThat(story.replica().text()).isEqualTo(bens.text());
+  }
+
+  @Test
+  void aLaptopWhoseWorkHasFailedShowsNoMoreTextAndKeepsItsEdits() {
+    LaptopMachine laptop = fixture.start(false);
+    OpenStory story = fixture.open(laptop, "budget");
+    story.insert(0, "Held");
+
+    laptop.onFailure("out of memory");
+    laptop.stop(() -> fixture.events.add("stopped"));
+    fixture.pass(10);
+
+    assertThatThrownBy(() -> story.insert(0, "x")).hasMessage("out of memory");
+    assertThat(story.isClosed()).isTrue();
+    assertThat(fixture.events).endsWith("stopped");
+    fixture.cutPower();
+    assertThat(fixture.open(fixture.start(true), "budget").replica().text()).isEqualTo("Held");
+  }
+
+  @Test
   void aFolderIsForOneUser() {
     fixture.open(fixture.start(true), "budget").insert(0, "Ana's");
     fixture.pass(1);
