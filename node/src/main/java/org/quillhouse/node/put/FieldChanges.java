@@ -15,6 +15,7 @@ import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.PutField;
+import org.quillhouse.sync.SourceFields;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
@@ -28,6 +29,10 @@ import tools.jackson.databind.JsonNode;
 /// clears one, and `subjects` is the whole list of codes.
 record FieldChanges(JsonNode body) {
   private static final String SUBJECTS = "subjects";
+
+  /// An import's, as an export names it. It often has the headline's words, which may have to go.
+  private static final String URI = "uri";
+
   private static final List<String> NAMES =
       List.of(
           DeskFields.DESK,
@@ -65,6 +70,9 @@ record FieldChanges(JsonNode body) {
 
   /// The member of that view which shows a field.
   static String memberOf(String field) {
+    if (field.equals(SourceFields.URI)) {
+      return URI;
+    }
     return field.startsWith(DeskFields.SUBJECT) ? SUBJECTS : field;
   }
 
@@ -82,6 +90,11 @@ record FieldChanges(JsonNode body) {
         DeskFields.subjectsIn(present).forEach(it -> wanted.put(DeskFields.SUBJECT + it, ""));
         value.forEach(
             it -> wanted.put(DeskFields.SUBJECT + MediaTopics.codeOf(it.stringValue("")), "yes"));
+      } else if (name.equals(URI)) {
+        check(
+            value.isNull() || value.stringValue("?").isEmpty(),
+            "An import's uri can only be cleared.");
+        wanted.put(SourceFields.URI, "");
       } else if (!name.equals(StoryState.FIELD)) {
         check(
             NAMES.contains(name),

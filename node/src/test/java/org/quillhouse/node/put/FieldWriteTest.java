@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Embargoes;
+import org.quillhouse.sync.SourceFields;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
@@ -18,6 +19,17 @@ class FieldWriteTest {
   void fileUnderArts() {
     desk.statusOf(desk.put("robot", "Dead: 12"));
     assertThat(set("{'desk':'arts'}")).isEqualTo(200);
+  }
+
+  @Test
+  void anImportsUriCanBeClearedButNotSet() {
+    desk.story.setField(new Author("ana", 9), SourceFields.URI, "https://a.example/jane-doe", 0);
+
+    assertThat(set("{'uri':'urn:a:1'}", desk.fieldsTag())).isEqualTo(400);
+    assertThat(set("{'uri':null}")).isEqualTo(428);
+    assertThat(set("{'uri':null}", desk.fieldsTag())).isEqualTo(200);
+
+    assertThat(desk.read().fields()).containsEntry(SourceFields.URI, "");
   }
 
   @Test
