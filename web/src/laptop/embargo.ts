@@ -31,7 +31,7 @@ export function embargoOf(history: History): {
     const isOvertaken = follows !== undefined && !current.has(follows);
     current.add(id);
     const [present, next] = [standing?.value ?? "", change.value];
-    if (isOvertaken || (millis !== undefined && isShortened(present, next, millis))) continue;
+    if (millis === undefined ? isOvertaken : isShortened(present, next, millis)) continue;
     current = new Set([id]);
     isHalfTyped = next === HALF_TYPED;
     if (isEmbargoMarker(change)) continue;

@@ -42,7 +42,7 @@ test.each(shared("embargo-changes.tsv"))("%s stands after %s, %s", (standing, ..
   const story = new Replica();
   for (const [i, value] of values.entries()) {
     const author = Author.of(`user${i}`, NONCE);
-    const time = value.replace(/^[*!~]/, "");
+    const time = value.replace(/^[*!~]+/, "");
     if (value.startsWith("!")) {
       const { stamp } = story.setField(author, "put", "", 0);
       const saw = story.history
@@ -54,8 +54,8 @@ test.each(shared("embargo-changes.tsv"))("%s stands after %s, %s", (standing, ..
       story.apply(fieldEdit(author, 3, undefined, "embargo-note", `follows ${NONCE}:0:user0`));
     } else story.setField(author, "embargo", time, 0);
     if (value.startsWith("~")) story.setField(author, "embargo-note", "follows nothing", 0);
-    const note = `${Date.UTC(2030)} ${NONCE}:0:user${i}`;
-    if (value.startsWith("*"))
+    const note = `${Date.UTC(2030)} ${NONCE}:${value.startsWith("!") ? 2 : 0}:user${i}`;
+    if (value.includes("*"))
       story.setField(Author.of("(embargo)", NONCE), "embargo-note", note, 0);
   }
 

@@ -21,9 +21,9 @@ import org.quillhouse.text.history.History;
 /// below an editor, it saves a *note* in the story that names the change. A noted change is passed
 /// over if it would shorten an embargo that was then in force.
 ///
-/// A change that was made on a condition names the change that it follows, in a note that is the
-/// next step of the same transaction. It is passed over if another that counts has come between
-/// them.
+/// An editor's change that was made on a condition names the change that it follows, in a note that
+/// is the next step of the same transaction. It is passed over if another that counts has come
+/// between them.
 ///
 /// A value that is neither empty nor a time never replaces a time, and stops every release for as
 /// long as it is the latest. The editor writes one while a date is half typed. The browser's
@@ -98,8 +98,11 @@ public final class Embargoes {
         Long millis = noted.get(StoryState.idOf(change));
         String next = change.value();
         String follows = conditions.get(new Id(change.author(), change.number()));
-        if ((follows == null || current.contains(follows))
-            && (millis == null || !isShortened(standing, next, millis))) {
+        // Only an editor's change has a true condition, and a false one could undo an embargo
+        // later.
+        if (millis == null
+            ? follows == null || current.contains(follows)
+            : !isShortened(standing, next, millis)) {
           current = new HashSet<>();
           isHalfTyped = next.equals(HALF_TYPED);
           if (!isHalfTyped && !next.equals(GIVEN_UP)) {

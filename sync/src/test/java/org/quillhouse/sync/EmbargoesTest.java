@@ -41,11 +41,12 @@ class EmbargoesTest {
       }
       var change =
           new Edit.Field(
-              author, isOfWrite ? 2 : 0, null, Embargoes.FIELD, value.replaceFirst("^[*!~]", ""));
+              author, isOfWrite ? 2 : 0, null, Embargoes.FIELD, value.replaceFirst("^[*!~]+", ""));
       changes.add(change);
-      if (value.startsWith("*")) {
+      if (value.contains("*")) {
         changes.add(Embargoes.noteOn(change, i, NOTED_MILLIS));
-      } else if (value.startsWith("~")) {
+      }
+      if (value.startsWith("~")) {
         changes.add(new Edit.Field(author, 1, null, Embargoes.NOTES, "follows nothing"));
       } else if (isOfWrite) {
         Embargoes.conditionOn(changes.getFirst())
