@@ -19,6 +19,11 @@ These were compared by reasoning, and only those in bold were built.
 | Refuse access records as edits are | A node obeys a record before it is saved (R20), so one cannot be dropped. |
 | **Finish the list's ledger with the order** | A late first list would otherwise govern the sign-offs of a successor that has none. |
 
+## What is left
+
+A tester's seed saved a late edit in the old story. One home was down, and another had lost its disk, so it had to take all that the third had. Nobody was told that the edit was saved, though an admin's laptop could have been.
+We left that, and the oracle excuses it. A home that waited for its second source might never come into sync after a power cut (R18).
+
 ## The prices
 
 - A write that is in the successor may be answered with 503 or 403, if the order reaches its node first.

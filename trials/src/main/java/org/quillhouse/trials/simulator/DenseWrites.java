@@ -112,7 +112,8 @@ final class DenseWrites {
   }
 
   void play() {
-    world.afterDiskWrite = server -> late.onWritten(server.name(), server.durableState());
+    world.afterDiskWrite =
+        server -> late.onWritten(server.name(), server.durableState(), losses.hasLostAny(server));
     world.oracle.afterPublishing(this::onPublished);
     cluster.found(true, SimMachines.PLAIN);
     pass(1_500);
@@ -253,7 +254,7 @@ final class DenseWrites {
 
   private void onOvertaken(Author put, Author key) {
     if (puts.getOrDefault(put, new History()).count(key) == 0) {
-      late.close(put, "a key");
+      late.close(put, LateStepOracle.AFTER_A_KEY);
     }
   }
 
