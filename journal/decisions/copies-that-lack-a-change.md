@@ -21,6 +21,18 @@ The claim is stored as a "too-soon" one with a flag, so tabs of 0.4.0 have the s
 
 We first compared only sentences, which misses an added or deleted sentence, so whole lines are compared too. We then took a copy to be right if it had the present wording. But after a sentence is deleted, the old copy has that too. If it has both wordings, the longer decides.
 
+Our first version compared every changed sentence with every paste that had its old wording, which took two minutes to delete half of a story whose lines repeat. A wording is dropped once it is found, and pastes are searched before they are split.
+
+## The cost
+
+Measured in Node.js on a crowded machine, in stories in which every line was pasted and then changed five times. Release 0.4.0 did none of this work.
+
+| Delete | In 4,000 characters (ms) | In 2 million (ms) |
+| --- | --: | --: |
+| A word | 0.3 | 0.1 |
+| The third paragraph | 7 | 131 |
+| Half of the story | 12 | 2,147 |
+
 ## What is left
 
 It tries a passage's last 16 changes. A delete by single keys, or of part of a sentence, is not compared, and nor is a script's.

@@ -17,5 +17,3 @@ Both edits are right by themselves, and their merge is a text that nobody chose:
 | **The winner keeps its wording again** | The page makes an edit that no key asked for. It does nothing if that tab has been closed, or while it has Suggest on. |
 
 To make that edit safe, it acts only if everything that crossed its own edit was a Keep or had the very same wording. It does not act if anybody has since changed or checked the passage. With three people, a repair is itself a Keep, so the last author's settles it.
-
-We tested two people, and not three.

@@ -200,3 +200,29 @@ test("an undo leaves an embargo that a colleague has moved and moved back", asyn
   await ana.page.getByText("That edit was not undone.").waitFor();
   expect(await embargoOf(ana).inputValue()).toBe("2099-05-01T06:00");
 });
+
+test("three Keeps at once, which arrive one by one, leave a wording that somebody kept", async () => {
+  const [ana, ben] = await apartWith(
+    "At least 12 people died.",
+    (ana) => replace(ana, "12", "14"),
+    (ben) => replace(ben, "died", "drowned"),
+  );
+  const cleo = await arrive("cleo", 2);
+  for (const tab of [ana, ben, cleo]) {
+    await tab.cards(["At least 14 people drowned."]);
+    await tab.press("F8");
+    tab.proxy.cut();
+  }
+  await ana.button("Keep ana’s wording").click();
+  await ben.button("Keep ana’s wording").click();
+  await cleo.button("Keep ben’s wording").click();
+
+  for (const tab of [ana, ben]) {
+    tab.proxy.mend();
+    await tab.says("Saved");
+  }
+  await expect.poll(() => savedText()).toBe("At least 14 people died.");
+  cleo.proxy.mend();
+
+  for (const tab of [ana, ben, cleo]) await tab.cards(["At least 12 people drowned."]);
+});

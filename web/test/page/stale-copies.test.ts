@@ -1,5 +1,5 @@
 import { Text } from "@codemirror/state";
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import { changesThatCopiesLack } from "../../src/page/review/stale-copies";
 import { Screen } from "./support/screen";
 
@@ -77,4 +77,25 @@ test("nothing is lost if the copy has a sentence that was added", () => {
   const { ben } = afterCopying(`${PARAGRAPH} Two are missing.`, "died.", "died. Two are missing.");
 
   expect(lostWithTheOriginal(ben, "ben")).toEqual([]);
+});
+
+test("a sentence that thousands of pastes repeat is compared with each changed one only once", () => {
+  const [ana, ben] = [new Screen("ana"), new Screen("ben")];
+  const lines = 1_000;
+  change(ben, "", `${TOLL}\n`.repeat(lines));
+  ana.receive(ben);
+  for (let line = 0; line < lines; line++) change(ana, " 12 ", ` ${100 + line} `, "first");
+  const { length } = ana.text;
+  for (let line = 0; line < lines; line++) change(ben, "", `${TOLL}\n`);
+  ben.receive(ana);
+  const doc = Text.of(ben.text.split("\n"));
+  const lookUps = vi.spyOn(Set.prototype, "has");
+
+  const lost = changesThatCopiesLack(ben.story, doc, { from: 0, to: length }, "ben");
+
+  const { calls } = lookUps.mock;
+  const compared = calls.filter(([words]) => typeof words === "string").length;
+  lookUps.mockRestore();
+  expect(lost.length).toBeGreaterThanOrEqual(lines);
+  expect(compared).toBeLessThan(20 * lines);
 });

@@ -7,6 +7,7 @@ import { groupBy, rangesOn } from "./steps";
 const MARGIN = 400;
 /** How many of a passage's latest changes are each tried as the first that a copy lacks. */
 const MOST_CHANGES = 16;
+const FEW_WORDINGS = 64;
 
 /** How a line or a sentence once read, and the colleagues' steps that have changed it since. */
 interface EarlierWording {
@@ -44,17 +45,26 @@ export function changesThatCopiesLack(
     if (wordings.length > 0)
       for (const { typed } of stretches) firstBurst = Math.min(firstBurst, typed.burst);
   }
-  const byText = groupBy(earlier, (it) => it.text);
-  const stale = new Set<EarlierWording>();
-  for (const { pasted, now } of byText.size > 0
-    ? pastesOutside(text, doc, range, firstBurst)
+  const pending = groupBy(earlier, (it) => it.text);
+  const stale: EarlierWording[] = [];
+  // Splitting a paste into sentences costs as much as searching it for dozens.
+  const mayHaveOne = (pasted: string) =>
+    pending.size > FEW_WORDINGS || [...pending.keys()].some((words) => pasted.includes(words));
+  for (const { pasted, now } of pending.size > 0
+    ? pastesOutside(text, doc, range, firstBurst, mayHaveOne)
     : []) {
     const units = new Set(wordsOfUnits(pasted));
-    for (const words of units)
-      for (const wording of byText.get(words) ?? [])
-        if (isBehind(units, wording) && isBehind(now(), wording)) stale.add(wording);
+    for (const words of units) {
+      const same = pending.get(words) ?? [];
+      const rest: EarlierWording[] = [];
+      for (const wording of same)
+        (isBehind(units, wording) && isBehind(now(), wording) ? stale : rest).push(wording);
+      if (rest.length > 0) pending.set(words, rest);
+      else pending.delete(words);
+    }
+    if (pending.size === 0) break;
   }
-  return [...stale].flatMap(({ lacks }) => lacks());
+  return stale.flatMap(({ lacks }) => lacks());
 }
 
 /** If a copy has both wordings, the shorter is only a part of the longer. */
@@ -121,7 +131,13 @@ function earlierWordings(
 }
 
 /** What was inserted in one action after a burst, and of which some still stands outside a range. */
-function* pastesOutside(text: Story, doc: Text, range: Range, burst: number) {
+function* pastesOutside(
+  text: Story,
+  doc: Text,
+  range: Range,
+  burst: number,
+  isWanted: (pasted: string) => boolean,
+) {
   const { replica } = text;
   const { history } = replica;
   const { spans } = history;
@@ -132,7 +148,8 @@ function* pastesOutside(text: Story, doc: Text, range: Range, burst: number) {
       const [start, end] = [step, spans.end(span)];
       step = end;
       const paste = spans.isInsert(span) && history.transactionOf(author, start);
-      if (!paste) continue;
+      const pasted = paste && log.characters.text(start, Math.min(end, paste.to));
+      if (!pasted || !isWanted(pasted)) continue;
       const place = replica.rangeOf(
         { author, number: start },
         { author, number: Math.min(end, paste.to) - 1 },
@@ -150,7 +167,7 @@ function* pastesOutside(text: Story, doc: Text, range: Range, burst: number) {
         units ??= new Set(wordsOfUnits(doc.sliceString(from, to)));
         return units;
       };
-      yield { pasted: log.characters.text(start, Math.min(end, paste.to)), now };
+      yield { pasted, now };
     }
   }
 }
