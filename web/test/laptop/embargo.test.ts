@@ -55,8 +55,7 @@ test.each(shared("embargo-changes.tsv"))("%s stands after %s, %s", (standing, ..
     } else story.setField(author, "embargo", time, 0);
     if (value.startsWith("~")) story.setField(author, "embargo-note", "follows nothing", 0);
     const note = `${Date.UTC(2030)} ${NONCE}:${value.startsWith("!") ? 2 : 0}:user${i}`;
-    if (value.includes("*"))
-      story.setField(Author.of("(embargo)", NONCE), "embargo-note", note, 0);
+    if (value.includes("*")) story.setField(Author.of("(embargo)", NONCE), "embargo-note", note, 0);
   }
 
   const embargo = embargoOf(story.history);
