@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.archive.Purges;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.ledger.CoreStatementStore;
@@ -183,6 +184,11 @@ record CoreSignOffStore(
             answer -> log.appendAll(story, statements, watch.unlessLost(story, answer, false)))) {
       throw CoreStatementStore.mayBeSaved();
     }
+  }
+
+  @Override
+  public boolean isArchived(String story) {
+    return new ArchivedStories(rebuilds.quorum().orders()).find(story).isPresent();
   }
 
   @Override

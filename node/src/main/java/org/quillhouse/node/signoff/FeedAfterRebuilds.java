@@ -252,6 +252,11 @@ public final class FeedAfterRebuilds {
     }
 
     @Override
+    public boolean isArchived(String story) {
+      return store.isArchived(story);
+    }
+
+    @Override
     public Rebuilds.Loss lastLossOf(String story) {
       return store.lastLossOf(story);
     }

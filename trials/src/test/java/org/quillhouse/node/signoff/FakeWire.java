@@ -208,6 +208,11 @@ public final class FakeWire {
     }
 
     @Override
+    public boolean isArchived(String story) {
+      return archived.contains(story);
+    }
+
+    @Override
     public Rebuilds.Loss lastLossOf(String story) {
       return lastLosses.getOrDefault(SignOffs.storedAs(story), restored);
     }
@@ -264,6 +269,7 @@ public final class FakeWire {
   }
 
   public final Map<String, List<Edit.SignOff>> stories = new TreeMap<>();
+  public final Set<String> archived = ConcurrentHashMap.newKeySet();
   public Instant now = NOON;
   public Predicate<String> isDown = _ -> false;
   public Function<String, String> tripleOf = _ -> "the only triple";

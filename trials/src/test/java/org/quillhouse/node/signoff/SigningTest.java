@@ -246,6 +246,20 @@ class SigningTest {
   }
 
   @Test
+  void wordsThatWereOnlyFiledStayInOnceTheirStoryIsArchivedButAKillDoesNot() {
+    SignOffSummary first = wire.sign(wire.release("rates"));
+    FakeWire.Ask release = wire.release("rates");
+    FakeWire.Ask kill = wire.next(KILL, first);
+    assertThat(wire.node().dyingAtWrite(1).statusOf(release)).isEqualTo(503);
+    assertThat(wire.node().dyingAtWrite(1).statusOf(kill)).isEqualTo(503);
+
+    wire.archived.add("rates");
+
+    assertThat(customer.idsAt(NOON)).contains(kill.id()).doesNotContain(release.id());
+    assertThat(wire.node().statusOf(release)).isEqualTo(422);
+  }
+
+  @Test
   void aKillThatWasFiledUnderEmbargoHoldsThoughItsNodeDied() {
     SignOffSummary first = wire.sign(wire.release("rates").until(EMBARGO));
     assertThat(wire.node().dyingAtWrite(1).statusOf(wire.next(KILL, first))).isEqualTo(503);

@@ -3,6 +3,7 @@ package org.quillhouse.node.signoff.feed;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Optional;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffRecord;
@@ -102,7 +103,9 @@ public final class Publisher {
         !filed.kind().hasWords() && rules.hasLostVerdict(known, filed)
             ? publishAgain(known, rules.repeatOf(filed, rules.loss().rebuild()), now)
             : known;
-    SignOffs decided = ledgers.append(repeated, it -> rules.decide(it, filed));
+    SignOffs decided =
+        ledgers.append(
+            repeated, it -> rules.decide(it, filed).map(next -> unlessArchived(filed, next)));
     store.announce(filed.story());
     Optional<WireEntry> verdict = decided.verdictOn(filed.id());
     if (verdict.isPresent()) {
@@ -116,6 +119,19 @@ public final class Publisher {
       filing.lane().log().tryToCopy(copy, filing.volume());
     }
     return decided;
+  }
+
+  /// The successor may since have other words or a later embargo, and `purge` counts on no new
+  /// item.
+  private WireEntry unlessArchived(SignOffRecord filed, WireEntry next) {
+    if (next instanceof WireEntry.Taken
+        && filed.kind().hasWords()
+        && store.isArchived(filed.source())) {
+      var problem =
+          new HttpProblem(422, "The story was archived first. Sign the words in its successor.");
+      return WireEntry.Refused.of(filed.key(), filed.by(), problem);
+    }
+    return next;
   }
 
   public WireRules rulesFor(SignOffs signOffs, Instant now) {

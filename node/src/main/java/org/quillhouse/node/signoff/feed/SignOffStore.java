@@ -36,6 +36,9 @@ public interface SignOffStore extends StatementStore {
   /// The latest rebuild that may have given up some of the story's shard.
   Rebuilds.Loss lastLossOf(String story);
 
+  /// As far as this node has heard. A ledger's homes tell it, since its whole line shares a shard.
+  boolean isArchived(String story);
+
   /// Tells the pages that have `story` open to ask for its sign-offs again. It waits for nothing.
   void announce(String story);
 }
