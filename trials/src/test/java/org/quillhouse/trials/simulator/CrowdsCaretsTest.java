@@ -35,12 +35,11 @@ class CrowdsCaretsTest {
     cluster.millisUntil(this::doAllSeeEachOther);
 
     cluster.restart(cluster.servers.get(1));
-    cluster.pass(1_000);
+    long mostBytes = caretBytesOfASecond();
     writer.moveTo("the lead");
     var leaving = List.copyOf(windows.subList(0, 30));
     leaving.forEach(it -> it.story.close());
     windows.removeAll(leaving);
-    long mostBytes = 0;
     for (int second = 0; second < 5; second++) {
       mostBytes = Math.max(mostBytes, caretBytesOfASecond());
     }

@@ -113,10 +113,10 @@ class MemoryTurnsTest {
   }
 
   @Test
-  void aHomesOwnStoryPushesOutTheBusyStoriesThatAReaderWatchesThere() {
+  void aHomesOwnStoryPushesOutTheBusyStoriesThatReadersWatchThere() {
     var desk = new Desk(9, 1);
     List<Server> homes = desk.cluster.servers.stream().filter(it -> it.isHomeOf("own")).toList();
-    Typist editor = desk.write("own", BIG, homes.getFirst(), false);
+    Typist editor = desk.write("own", BIG + BIG, homes.getFirst(), false);
     editor.story.close();
     var others =
         IntStream.range(0, 100).mapToObj(i -> "s" + i).filter(it -> !homes.getFirst().isHomeOf(it));
@@ -127,12 +127,18 @@ class MemoryTurnsTest {
     }
     desk.typeFor(25_000);
     for (Server home : homes) {
-      Laptop wall = desk.cluster.laptop("wall", home, true);
-      desk.typists.forEach(it -> wall.machine.open(it.story.id(), _ -> {}, _ -> {}));
+      for (Typist typist : desk.typists) {
+        String id = typist.story.id();
+        desk.cluster.laptop("wall-of-" + id, home, true).machine.open(id, _ -> {}, _ -> {});
+      }
     }
     desk.typeFor(10_000);
 
-    desk.typists.add(new Typist(editor.laptop, editor.laptop.open("own")));
+    var opened = new ArrayList<OpenStory>();
+    editor.laptop.machine.open("own", opened::add, _ -> {});
+    desk.typeFor(1_000);
+    assertThat(opened).as("open within a second").hasSize(1);
+    desk.typists.add(new Typist(editor.laptop, opened.getFirst()));
     desk.typeFor(40_000);
 
     assertThat(desk.typists).allMatch(it -> it.longestWaitMillis < 1_000, "saved within a second");
