@@ -34,7 +34,8 @@ import org.quillhouse.text.history.StampSearch;
 ///    - Both are in one row, which includes the line break before it.
 ///    - One is in a row that is or was the first, whose headings say what the other cells mean.
 ///    - One is on a tab, and the other is a column step or its transaction changes several rows.
-///    - One is on a line break that bounds the table, and the other is in the line beyond that.
+///    - One is on a line break that bounds the table, and the other is in a paragraph beyond that,
+///      unaware of every line break between them.
 /// 4. A crossing is *settled* if the checks of one author name both steps.
 ///
 /// The search is bounded. A table that it cannot finish is reported with all its steps, and needs
@@ -183,12 +184,7 @@ public final class TableCrossings {
   }
 
   private Unsettled judge(Table table) {
-    List<Touch> all =
-        Stream.concat(
-                table.rows().stream().flatMap(TableCrossings::stepsOf),
-                Stream.concat(table.above().inside.stream(), table.below().opening.stream()))
-            .collect(Collectors.toCollection(ArrayList::new));
-    all.addAll(table.below().inside);
+    List<Touch> all = table.lines().flatMap(TableCrossings::stepsOf).toList();
     if (!checkersOf(all).isEmpty()) {
       return new Unsettled(table.from(), table.to(), List.of());
     }
@@ -203,20 +199,22 @@ public final class TableCrossings {
     }
     columnSteps.addAll(spanningRows(table, row -> table.rows().get(row).inside));
     cross(columnSteps, onTabs, crossed);
-    Line first = table.rows().getFirst();
     cross(
         onHeadings(table),
         table.rows().stream().flatMap(TableCrossings::stepsOf).toList(),
         crossed);
-    int rowsOnly = crossed.size();
-    crossBeyond(first.opening, table.above(), crossed);
-    int from = crossed.size() > rowsOnly ? table.above().from : table.from();
-    int withAbove = crossed.size();
-    crossBeyond(table.below().opening, table.below(), crossed);
-    int to = crossed.size() > withAbove ? table.below().to : table.to();
+    List<Line> shown = new ArrayList<>(table.rows());
+    // The line break on a paragraph's near side opens that paragraph, or else the next line.
+    List<Line> nextLines = new ArrayList<>(table.above());
+    nextLines.addFirst(table.rows().getFirst());
+    crossBeyond(table.above(), nextLines, crossed, shown);
+    crossBeyond(table.below(), table.below(), crossed, shown);
     if (workLeft < 0) {
-      return new Unsettled(table.above().from, table.below().to, joined(all.stream()));
+      return new Unsettled(
+          table.above().getLast().from, table.below().getLast().to, joined(all.stream()));
     }
+    int from = shown.stream().mapToInt(line -> line.from).min().orElseThrow();
+    int to = shown.stream().mapToInt(line -> line.to).max().orElseThrow();
     // The editor reads the whole table, so her check closes its cards too.
     Stream<Touch> unread =
         table.rows().stream()
@@ -235,7 +233,8 @@ public final class TableCrossings {
   private static void sortTabSteps(
       Table table, int index, List<Touch> columnSteps, List<Touch> otherSteps) {
     Line row = table.rows().get(index);
-    Line next = index + 1 < table.rows().size() ? table.rows().get(index + 1) : table.below();
+    Line next =
+        index + 1 < table.rows().size() ? table.rows().get(index + 1) : table.below().getFirst();
     Set<Long> onBreaks =
         Stream.concat(stepsOf(row), next.opening.stream())
             .filter(it -> it.isOnBreak() && it.transaction() >= 0)
@@ -250,15 +249,22 @@ public final class TableCrossings {
     }
   }
 
-  /// A cell's words that land beyond a new line break leave no step in their row.
-  private void crossBeyond(List<Touch> onBreak, Line beyond, Set<Action> crossed) {
-    for (Action bound : actionsOf(onBreak, List.of())) {
-      for (Action other : actionsOf(beyond.inside, List.of())) {
+  /// A cell's words that land beyond a colleague's new paragraphs leave no step in their row.
+  ///
+  /// @param opened for each paragraph, the line that the break on its near side opens
+  /// @param shown takes the paragraphs that have such words
+  private void crossBeyond(
+      List<Line> paragraphs, List<Line> opened, Set<Action> crossed, List<Line> shown) {
+    List<Action> breaks = new ArrayList<>();
+    for (int index = 0; index < paragraphs.size(); index++) {
+      breaks.addAll(actionsOf(opened.get(index).opening, List.of()));
+      for (Action words : actionsOf(paragraphs.get(index).inside, List.of())) {
         if (--workLeft >= 0
-            && !areSettled(bound, other)
-            && !hadSeen(bound, other)
-            && !hadSeen(other, bound)) {
-          crossed.addAll(List.of(bound, other));
+            && !breaks.isEmpty()
+            && !areSettled(words, breaks.getFirst())
+            && breaks.stream().noneMatch(it -> hadSeen(words, it) || hadSeen(it, words))) {
+          crossed.addAll(List.of(words, breaks.getFirst()));
+          shown.add(paragraphs.get(index));
         }
       }
     }

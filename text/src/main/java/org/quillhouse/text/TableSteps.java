@@ -1,12 +1,15 @@
 package org.quillhouse.text;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.IdRange;
@@ -20,6 +23,9 @@ import org.quillhouse.text.history.AuthorLog;
 final class TableSteps {
   /// For a [Touch], and for all that is made of it while it is judged.
   private static final int BYTES_EACH = 320;
+
+  /// How many paragraphs beside a table are searched for words that were meant for its edge.
+  private static final int LINES_BEYOND = 30;
 
   private static final int BORROWED_AT_ONCE = 1 << 12;
   private static final int READ_AT_ONCE = 1 << 12;
@@ -58,9 +64,13 @@ final class TableSteps {
     }
   }
 
-  /// @param above the line before its rows, and `below` the one after. At an end of the story that
-  ///   is a line with no steps.
-  record Table(Line above, List<Line> rows, Line below) {
+  /// @param above up to [#LINES_BEYOND] paragraphs before its rows, the nearest first, and `below`
+  ///   those after. Beyond an end of the story is one line with no steps.
+  record Table(List<Line> above, List<Line> rows, List<Line> below) {
+    Stream<Line> lines() {
+      return Stream.of(above, rows, below).flatMap(List::stream);
+    }
+
     int from() {
       return rows.getFirst().from;
     }
@@ -85,7 +95,12 @@ final class TableSteps {
   /// In the same way, the step at which each transaction ends.
   private final Map<Integer, NavigableMap<Integer, Integer>> transactions = new HashMap<>();
 
-  private Line above = new Line(0, null);
+  /// The latest paragraphs since the last table, the nearest first.
+  private final Deque<Line> above = new ArrayDeque<>(List.of(new Line(0, null)));
+
+  /// The last table's list of those after it, while that is to grow.
+  private @Nullable List<Line> below;
+
   private List<Line> rows = new ArrayList<>();
   private Line line = new Line(0, null);
   private boolean isPastRange;
@@ -160,18 +175,33 @@ final class TableSteps {
   private void endLine(Line next) {
     if (line.isRow) {
       rows.add(line);
+      below = null;
     } else {
-      if (!rows.isEmpty() && isTouched(rows.getFirst().from, rows.getLast().to)) {
-        tables.add(new Table(above, rows, line));
-      } else {
-        kept -= above.characters.size();
-        rows.forEach(row -> kept -= row.characters.size());
+      if (!rows.isEmpty()) {
+        endTable();
       }
-      rows = new ArrayList<>();
-      above = line;
-      isPastRange = line.to >= to;
+      if (below != null) {
+        below.add(line);
+        below = below.size() < LINES_BEYOND ? below : null;
+      }
+      above.addFirst(line);
+      if (above.size() > LINES_BEYOND) {
+        kept -= above.removeLast().characters.size();
+      }
+      isPastRange = line.to >= to && below == null;
     }
     line = next;
+  }
+
+  private void endTable() {
+    if (isTouched(rows.getFirst().from, rows.getLast().to)) {
+      below = new ArrayList<>();
+      tables.add(new Table(List.copyOf(above), rows, below));
+    } else {
+      rows.forEach(row -> kept -= row.characters.size());
+    }
+    rows = new ArrayList<>();
+    above.clear();
   }
 
   /// A table with nothing visible has no character to share with the range.
@@ -181,16 +211,8 @@ final class TableSteps {
 
   private void findInserts() {
     story.frozenLogs().stream().forEach(log -> logs.put(log.author, log));
-    Line done = null;
-    for (Table table : tables) {
-      // One line may lie between two tables.
-      if (table.above != done) {
-        findInserts(table.above);
-      }
-      table.rows.forEach(this::findInserts);
-      findInserts(table.below);
-      done = table.below;
-    }
+    // A paragraph may lie between two tables.
+    tables.stream().flatMap(Table::lines).distinct().forEach(this::findInserts);
   }
 
   private void findInserts(Line line) {

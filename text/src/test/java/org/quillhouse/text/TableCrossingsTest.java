@@ -114,6 +114,35 @@ class TableCrossingsTest {
   }
 
   @Test
+  void aDigitThatLandsBeyondSeveralNewParagraphsIsFound() {
+    for (int edge : new int[] {4, 11}) {
+      var ana = new Replica();
+      var ben = new Replica();
+      ben.apply(ana.insert(EVE, 0, "Top\nA\tB\na\t1\nEnd", 0));
+      // The names decide the tie, so that the digit lands on the far side.
+      var writer = new Author(edge == 4 ? "cy" : "ana", 1);
+      ana.insert(writer, edge, edge == 4 ? "x\ny\nz\n" : "\nx\ny\nz", 0);
+
+      ana.apply(ben.insert(keyOf("ben").author(), edge, "7", 0));
+
+      assertThat(ana.text()).containsAnyOf("7x", "z7");
+      assertThat(refused(ana)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aNewTableDoesNotCrossTypingBeyondAnOlderLineBreak() {
+    var ana = new Replica();
+    var ben = new Replica();
+    ben.apply(ana.insert(EVE, 0, "Top\nMiddle\nEnd", 0));
+    ana.insert(keyOf("ana").author(), 3, "\nA\tB\na\t1\nNote", 0);
+
+    ana.apply(ben.insert(keyOf("ben").author(), 6, "7", 0));
+
+    assertThat(refused(ana)).isEmpty();
+  }
+
+  @Test
   void onlyARangeThatTouchesTheTableIsRefused() {
     Replica story = merged("😀\na\t1\nb\t2\nEnd", new int[] {5}, new int[] {5});
     TextSnapshot text = TextSnapshot.of(story.history());
