@@ -2,20 +2,18 @@
 // Each laptop has a line of its own, whose HTML follows from docs/integrate/formatting.md. In the lines below those, all three race.
 const { lengthOf } = require('./atoms');
 const { startLaptops } = require('./laptops');
+const { annotation, author, offerUntilAnswered } = require('./handmade');
 const { fact, record } = require('./record');
 const { naming, stubbornly } = require('./scripts');
-const { Random, each, now, range, within } = require('./util');
+const { Random, each, now, range, within, sha256 } = require('./util');
 
 const WORDS = ['Dow', '<b>&', 'naïve', '𝒳2'];
 const OWN_LINE = `${WORDS.join(' ')}\n`;
 const WRITERS = 3;
-const ROW = 'Party\tSeats\n';
-const DRAFT = `${OWN_LINE.repeat(WRITERS)}${ROW}Police <script> said\nthat two & two were hurt. END`;
+const DRAFT = `${OWN_LINE.repeat(WRITERS)}Police <script> said\nParty\tSeats\nthat two & two were hurt. END`;
 const TAGS = { bold: 'strong', italic: 'em', superscript: 'sup', link: 'a' };
 const STYLES = [...Object.keys(TAGS), 'subhead', 'bullet', 'number', 'row'];
 const SHARED_FROM = WRITERS * lengthOf(OWN_LINE);
-/** A row in which keys have crossed cannot be signed off by a script, so only styles race in it. */
-const TYPED_FROM = SHARED_FROM + lengthOf(ROW);
 const escaped = text => text.replaceAll('&', '&amp;').replaceAll('<', '&lt;').replaceAll('>', '&gt;');
 
 /** Gives each word of a line a style, takes some off again, and returns the HTML that the line must have. */
@@ -44,8 +42,8 @@ async function race(laptop, story, random) {
     const [from, style] = [random.int(SHARED_FROM + 1, end - 1), random.pick(STYLES)];
     const value = random.chance(0.25) ? null : style === 'link' ? random.pick([`mailto:${laptop.name}@desk.example`, 'tel:112', 'javascript:alert(1)']) : undefined;
     if (random.chance(0.7)) await laptop.try('format', { story, from, to: random.int(from + 1, end), style, value });
-    else if (random.chance(0.7)) await laptop.try('type', { story, at: Math.max(from, TYPED_FROM), text: random.pick(['x', ' é ', '\n', '"']) });
-    else await laptop.try('delete', { story, at: Math.max(from, TYPED_FROM), count: 1 });
+    else if (random.chance(0.7)) await laptop.try('type', { story, at: from, text: random.pick(['x', ' é ', '\n', '"']) });
+    else await laptop.try('delete', { story, at: from, count: 1 });
   }
 }
 
@@ -70,6 +68,8 @@ async function startFormatting(desk) {
     const ownLines = await each(laptops, (laptop, line) => formatOwnLine(laptop, story, line, random));
     const textAfterMarks = (await away.do('text', { story })).text;
     fact(33, `the plain text of ${story} after formatting`, textAfterMarks, DRAFT);
+    // These cross whatever the race does, which stays clear of the story's end.
+    await each([away, laptops.find(laptop => laptop !== away)], laptop => laptop.do('type', { story, at: lengthOf(DRAFT), text: '\t' }));
     await each(laptops, laptop => race(laptop, story, random));
     await away.do('online');
     await allSaved(story);
@@ -82,6 +82,18 @@ async function startFormatting(desk) {
     const { status } = await ask(story, 'text', { method: 'PUT', headers: naming(headers?.etag), body: `${text} ITEM` });
     fact(21, `a PUT to ${story}`, status, 200);
     await each(laptops, laptop => within(120_000, async () => (await laptop.do('text', { story })).text.endsWith(' ITEM'), 100));
+  }
+
+  /** Keys have crossed in a line with a tab, so the story goes out only after an editor's check (promise 27). */
+  async function checkTables(story) {
+    const { name, options: { token } } = desk.editors[0].laptop;
+    const { version, text } = (await ask(story, 'proof')).json;
+    const words = { version, from: 0, to: lengthOf(text), sha256: sha256(text) };
+    const body = JSON.stringify({ kind: 'release', signedAt: new Date().toISOString(), words });
+    const { status, json } = await ask(story, 'sign-offs', { method: 'POST', token, headers: { 'content-type': 'application/json' }, body });
+    fact(27, `a sign-off of the crossed table in ${story}`, status, 409);
+    const batch = annotation(author(name, 1), JSON.stringify({ check: (json?.tables ?? []).flatMap(({ check }) => check) }), true);
+    fact(27, `the check of ${story} is saved`, await offerUntilAnswered(desk, random, { token, story, nonce: 1, batch }, 180_000), true);
   }
 
   /** The link changes between the editor's reading and her sign-off, and again after it. */
@@ -98,6 +110,7 @@ async function startFormatting(desk) {
     const story = `styled-${i}`;
     if (!(await shareDraft(story))) return fact(14, `the draft of ${story} reaches two colleagues within two minutes`, false, true);
     const ownLines = await formatTogether(story);
+    await checkTables(story);
     await rewrite(story);
     const proof = (await ask(story, 'proof')).json;
     const copies = await Promise.all([

@@ -91,6 +91,9 @@ public final class Checker {
   }
 
   public Findings verdict() {
+    stories.values().stream()
+        .filter(story -> story.edits.stream().anyMatch(edit -> edit.text.contains("\t")))
+        .forEach(story -> feed.hasHadATab(story.id));
     feed.run();
     revocations.run();
     latencies.checkUnderAttack(findings);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -81,6 +82,7 @@ final class FeedCheck {
   private final Map<String, Long> firstSentMicros = new HashMap<>();
   private final Map<String, JsonNode> requests = new HashMap<>();
   private final Set<String> stories = new HashSet<>();
+  private final Set<String> storiesWithATab = new HashSet<>();
   private final Map<List<String>, JsonNode> fieldsAtVersion = new HashMap<>();
   private final Map<String, FeedConsumer> consumers = new TreeMap<>();
   private final Map<String, SignOff> signOffs = new HashMap<>();
@@ -120,6 +122,15 @@ final class FeedCheck {
 
   void proofRead(String story, JsonNode proof) {
     fieldsAtVersion.put(List.of(story, proof.path("version").asString()), proof.path("fields"));
+    // A load on another machine may have typed it.
+    if (proof.path("text").asString("").contains("\t")) {
+      hasHadATab(story);
+    }
+  }
+
+  /// Its line is a table, which is refused once keys have crossed in it.
+  void hasHadATab(String story) {
+    storiesWithATab.add(story);
   }
 
   void take(Call call) {
@@ -127,6 +138,7 @@ final class FeedCheck {
       requests.put(call.request().path("reason").asString(), call.request());
       firstSentMicros.merge(call.request().path("reason").asString(), call.sentMicros(), Math::min);
       stories.add(call.subject());
+      noteFieldsIfChecked(call);
     }
     if (call.status() == 200) {
       answers.add(call);
@@ -135,6 +147,18 @@ final class FeedCheck {
       }
     } else if (!call.wasUnavailable()) {
       refusals.add(call);
+    }
+  }
+
+  /// A check changes the version, and none of its fields.
+  private void noteFieldsIfChecked(Call call) {
+    String reason = call.request().path("reason").asString();
+    JsonNode refused = requests.get(reason.replace(CallKind.CHECKED, ""));
+    Function<JsonNode, List<String>> keyOf =
+        request -> List.of(call.subject(), request.path("words").path("version").asString(""));
+    JsonNode fields = refused == null ? null : fieldsAtVersion.get(keyOf.apply(refused));
+    if (fields != null) {
+      fieldsAtVersion.put(keyOf.apply(call.request()), fields);
     }
   }
 
@@ -189,6 +213,13 @@ final class FeedCheck {
     }
     if (call.purpose() == CallKind.SIGN && call.status() == 410) {
       return spansARebuild(request, call.answeredMicros());
+    }
+    if (call.purpose() == CallKind.SIGN && call.status() == 409) {
+      return request.has("words")
+          && !idOfReason.containsKey(request.path("reason").asString())
+          && !request.path("reason").asString().endsWith(CallKind.CHECKED)
+          && storiesWithATab.contains(call.subject())
+          && !call.json().path("tables").isEmpty();
     }
     return call.purpose() == CallKind.SIGN
         && call.status() == 422

@@ -34,6 +34,9 @@ public enum CallKind {
   /// `issuedLater`. The subject is the user.
   TRY_TOKEN;
 
+  /// Ends the reason of a sign-off that is sent again with the check that its refusal asked for.
+  public static final String CHECKED = " checked";
+
   public boolean posts() {
     return this == SIGN || this == REVOKE;
   }

@@ -113,6 +113,10 @@ public final class BareSocket implements AutoCloseable {
     return true;
   }
 
+  public int savedSteps(Author author) {
+    return replies.savedByNonce.getOrDefault(author.nonce(), 0);
+  }
+
   public boolean wasToldSaved(Author author) {
     return replies.savedByNonce.containsKey(author.nonce());
   }

@@ -8,11 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /// every character, and knows who still waits for a save. Any thread may call it.
 public final class TrackedStory {
   private static final int SURROGATES = Character.MAX_SURROGATE - Character.MIN_SURROGATE + 1;
-
-  /// Every code point but the tab. That would make its line a table, which cannot be signed off
-  /// once edits have crossed in it.
-  static final int ALPHABET = Character.MAX_CODE_POINT - SURROGATES;
-
+  static final int ALPHABET = Character.MAX_CODE_POINT + 1 - SURROGATES;
   private static final int RESERVE = 2_000;
 
   /// Where stories' alphabets start: at the control characters, and just before each point at which
@@ -40,7 +36,6 @@ public final class TrackedStory {
     var text = new StringBuilder();
     for (int i = from; i < Math.min(ALPHABET, from + count); i++) {
       int index = (start + i) % ALPHABET;
-      index += index < '\t' ? 0 : 1;
       text.appendCodePoint(index < Character.MIN_SURROGATE ? index : index + SURROGATES);
     }
     return text.toString();
@@ -63,7 +58,6 @@ public final class TrackedStory {
   void markUsed(String text) {
     int last = text.codePointBefore(text.length());
     int index = last < Character.MIN_SURROGATE ? last : last - SURROGATES;
-    index -= index < '\t' ? 0 : 1;
     usedCount.accumulateAndGet(Math.floorMod(index - start, ALPHABET) + 1, Math::max);
   }
 

@@ -54,7 +54,7 @@ final class NonTypingWorkload {
     StoryPool stories = shared.stories();
     RecordingClient editor = admin.as(admin.cluster().token("editor", "editor"));
     for (int i = 0; i < editors; i++) {
-      repeat(0.4, new SignOffClient(editor, stories, random)::signOff);
+      repeat(0.4, new SignOffClient(editor, "editor", stories, random)::signOff);
     }
     RecordingClient customer = admin.as(admin.cluster().token("wire", "wire"));
     for (int i = 0; i < FEED_CLIENTS; i++) {

@@ -22,14 +22,16 @@ final class SignOffClient {
   private final RecordingClient client;
   private final StoryPool stories;
   private final Random random;
+  private final TableChecker tables;
 
   /// For each story, a sign-off that may be followed. One under embargo would be withdrawn by that.
   private final Map<String, JsonNode> toFollow = new HashMap<>();
 
-  SignOffClient(RecordingClient client, StoryPool stories, Random random) {
+  SignOffClient(RecordingClient client, String user, StoryPool stories, Random random) {
     this.client = client;
     this.stories = stories;
     this.random = random;
+    tables = new TableChecker(client, user, random);
   }
 
   void signOff() {
@@ -45,6 +47,13 @@ final class SignOffClient {
             : client.askWithRetries(CallKind.SIGN, story, request);
     if (random.nextInt(8) == 0) {
       client.ask(CallKind.SIGN, story, request);
+    }
+    if (call.status() == 409 && call.json().has("tables")) {
+      call =
+          tables
+              .check(call)
+              .map(it -> client.askWithRetries(CallKind.SIGN, story, it))
+              .orElse(call);
     }
     if (random.nextInt(4) == 0) {
       client.ask(CallKind.SIGN_OFFS, story, RecordingClient.object());

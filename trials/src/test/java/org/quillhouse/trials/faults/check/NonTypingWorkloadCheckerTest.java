@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.trials.faults.history.CallKind;
 import org.quillhouse.trials.faults.history.Guarantee;
@@ -96,6 +97,20 @@ class NonTypingWorkloadCheckerTest {
     assertThat(verdict(signed(ITEM).calls(CallKind.SIGN, late, 422, "")))
         .containsExactly(TRUE_SIGN_OFFS);
     assertThat(verdict(followed(signed(ITEM), "update", 3, 1).calls(CallKind.SIGN, late, 422, "")))
+        .containsExactly(TRUE_SIGN_OFFS);
+  }
+
+  @Test
+  void wordsAreRefusedForATableOnlyInAStoryWithATabAndNeverAfterTheirCheck() {
+    String tables = "{'tables':[{'from':0,'to':3}]}";
+    Supplier<HandWrittenHistory> table = () -> abc().types("ana", "abc[\t]");
+    assertThat(verdict(table.get().calls(CallKind.SIGN, REQUEST, 409, tables))).isEmpty();
+    assertThat(verdict(table.get().calls(CallKind.SIGN, REQUEST, 409, "{}")))
+        .containsExactly(TRUE_SIGN_OFFS);
+    String checked = REQUEST.replace("take 1", "take 1" + CallKind.CHECKED);
+    assertThat(verdict(table.get().calls(CallKind.SIGN, checked, 409, tables)))
+        .containsExactly(TRUE_SIGN_OFFS);
+    assertThat(verdict(abc().calls(CallKind.SIGN, REQUEST, 409, tables)))
         .containsExactly(TRUE_SIGN_OFFS);
   }
 
