@@ -17,6 +17,20 @@ Each route estimated its memory from its input or from the stored story, and cho
 | **A queue for each user, served round robin** | Chosen, for imports and for reads. With two threads nobody waits for any one other user. |
 | Choose a read's thread by measuring its answer first | The measuring is itself the work. So a read begins among the short ones, and begins again among the long ones if it asks for over 8 MB. |
 
+## What it costs
+
+Reading one body of HTML, as the thread's least time of several runs on a busy machine. The later figures include applying style sheets.
+
+| Body | Size, kB | Before, ms | After, ms | Borrowed before, MB | Borrowed after, MB |
+| --- | --: | --: | --: | --: | --: |
+| A short story | 3 | 0.09 | 0.13 | 0 | 0.03 |
+| Prose | 2,037 | 43 | 74 | 6 | 14 |
+| 250,000 bold words | 3,000 | 323 | 335 | 100 | 192 |
+| A table of 300,000 cells | 3,900 | 654 | 354 | 140 | 152 |
+| 20,000 paragraphs of Word | 3,860 | 138 | 325 | 24 | 71 |
+
+The last first borrowed 266 MB, and so would have been refused. Nearly all of that was garbage from `String.matches`, which compiles its pattern at each call.
+
 ## The oracle
 
 `CostlyRequestsTest` takes the routes from the node's own OpenAPI document, and sends each of them seeded bodies and queries that are costly or malformed, on a heap of 512 MB. Meanwhile another user saves, imports, releases, kills and lists, each within 5 s.

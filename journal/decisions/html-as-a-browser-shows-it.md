@@ -33,5 +33,6 @@ Each case's text must have just those letters. A case that departs from the brow
 ## Wrong guesses
 
 - We took an export's two bodies for proof that its plain text is true. But an agency's `12.3` beside `<p>12.<sup>3</sup></p>` has the same shape, so only a document with all the marks of an export is trusted so.
+- We took white words on a white background for hidden in a paste too. But Chromium gives a copy's outermost elements the page's colour even through a picture, so a white headline over a photograph would have been lost. An import still takes those for hidden, and says so, if the picture is another element's.
 - We expected jsoup's parser for XML to report an element that is not closed. It forgives that, and so the import looks for each end tag's position.
 - All the markup of Word, Excel and Google Docs in the cases is written from our knowledge of it, and none was captured from those programs.

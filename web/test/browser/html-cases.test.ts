@@ -35,13 +35,13 @@ async function blankPage(): Promise<Page> {
 
 /** The letters of a story's line as `drawnLetters` spells them, each with its column. */
 function lettersIn(line: string): { spelled: string; column: number }[] {
-  const marked = (mark: string) => (_: string, words: string) =>
-    words.replace(/[\^_~]*[^\s^_~]/gu, (it) => (it.includes(mark) ? it : mark + it));
+  const marked = (mark: string) => (whole: string, words: string | undefined) =>
+    (words ?? whole).replace(/[\^_~]*[^\s^_~]/gu, (it) => (it.includes(mark) ? it : mark + it));
   return line.split("⇥").flatMap((cell, column) =>
     [
       ...cell
         .replace(/\[\?\]|• | [/|] /g, "")
-        .replace(/(?<=\d)(st|\[\d\])/g, marked("^"))
+        .replace(/(?<=\d)(st|\[\d\])|(?<=¹),/g, marked("^"))
         .replace(/\[struck out: (.*?)\]/g, marked("~"))
         .replace(/~?[⁰¹²³⁴-⁹⁻]/g, (it) => `^${it.normalize("NFKC")}`)
         .replace(/~?[₀-₉]/g, (it) => `_${it.normalize("NFKC")}`)

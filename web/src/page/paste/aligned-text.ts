@@ -40,6 +40,13 @@ export class AlignedText {
     return from > 0 && !this.#isShared[from - 1] && !/[\r\n]/.test(this.#gaps[from] ?? "");
   }
 
+  /** Whether these letters touch a digit on each side. */
+  isInsideFigure({ from, to }: Letters): boolean {
+    const touches = (at: number, gap: number) =>
+      /^\p{Nd}$/u.test(this.#letters[at] ?? "") && this.#gaps[gap] === "";
+    return touches(from - 1, from) && touches(to, to);
+  }
+
   wrap({ from, to }: Letters, before: string, after: string): void {
     this.#letters[from] = before + this.#letters[from];
     this.#letters[to - 1] += after;

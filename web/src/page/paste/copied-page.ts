@@ -109,8 +109,11 @@ export class CopiedPage {
       .filter(Boolean)
       .join("\n");
     const given = lettersOf(plain);
+    // Somebody who copied only such words has seen them after all.
     this.plainHasUnseenWords =
-      given !== lettersOf(this.text) && [...this.#unseen].some((it) => it && given.includes(it));
+      this.text !== "" &&
+      given !== lettersOf(this.text) &&
+      [...this.#unseen].some((it) => it && given.includes(it));
   }
 
   /** Whether the copy says what the element's classes do. */

@@ -3,6 +3,7 @@ const OTHER_NAMES: Record<string, string> = {
   "white-space-collapse": "white-space",
   "font-variant": "font-variant-position",
   "list-style": "list-style-type",
+  animation: "animation-name",
   "overflow-x": "overflow",
   "overflow-y": "overflow",
 };
@@ -47,6 +48,11 @@ export class CopiedStyles {
     return this.#areInlined || this.#rules.has(element);
   }
 
+  /** Blink gives the outermost elements the colour of whatever is behind them, even through a picture. */
+  hasBorrowedBackground(element: Element): boolean {
+    return this.#areInlined && element.parentElement?.localName === "body";
+  }
+
   /** Whether anything is declared of it. */
   has(element: Element): boolean {
     return element.hasAttribute("style") || this.#rules.has(element);
@@ -73,8 +79,11 @@ export class CopiedStyles {
 
   #addRules(rules: CSSRuleList, page: Document, outer: string | undefined): void {
     for (const rule of rules) {
-      if (rule instanceof CSSMediaRule && matchMedia(rule.conditionText).matches)
-        this.#addRules(rule.cssRules, page, outer);
+      const applies =
+        rule instanceof CSSLayerBlockRule ||
+        (rule instanceof CSSMediaRule && matchMedia(rule.conditionText).matches) ||
+        (rule instanceof CSSSupportsRule && CSS.supports(rule.conditionText));
+      if (applies) this.#addRules(rule.cssRules, page, outer);
       // A selector with a namespace means nothing outside its sheet.
       if (!(rule instanceof CSSStyleRule) || rule.selectorText.includes("|")) continue;
       const selectors = rule.selectorText.replaceAll("&", () => `:is(${outer ?? ":root"})`);
@@ -100,7 +109,7 @@ export class CopiedStyles {
       .toLowerCase();
     for (const [, name = "", written = ""] of plain.matchAll(DECLARATION)) {
       const value = written.replace(/! ?important ?$/, "");
-      for (const [part, its] of partsOf(OTHER_NAMES[name] ?? name, value.trim()))
+      for (const [part, its] of partsOf(OTHER_NAMES[name] ?? name, unescaped(value.trim())))
         (value === written ? values : important).set(part, its);
     }
     for (const [name, value] of important) values.set(name, value);
@@ -113,6 +122,12 @@ export class CopiedStyles {
 export function pixels(value: string, em = 16): number {
   const [, figure, unit = ""] = /^([-+]?[\d.]+)([a-z%]*)$/.exec(value) ?? [];
   return Number(figure) * (PIXELS[unit] ?? em * (EMS[unit] ?? Number.NaN));
+}
+
+function unescaped(value: string): string {
+  return value.replace(/\\([\da-f]{1,4}) ?/g, (_, code) =>
+    String.fromCharCode(Number.parseInt(code, 16)),
+  );
 }
 
 function specificityOf(selector: string): number {

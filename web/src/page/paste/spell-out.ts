@@ -196,7 +196,8 @@ function offTheLine({ forms, sign }: typeof RAISED, ifTrueOnTheLine?: Spelling):
     const words = text.read(letters);
     if ([...words].every((letter) => ON_THE_LINE.includes(letter)))
       text.changeLetters(letters, (letter) => forms.charAt(ON_THE_LINE.indexOf(letter)));
-    else if (NEEDS_NO_RAISING.test(words)) ifTrueOnTheLine?.(text, letters);
+    else if (NEEDS_NO_RAISING.test(words) && !text.isInsideFigure(letters))
+      ifTrueOnTheLine?.(text, letters);
     else text.wrap(letters, `${sign}(`, ")");
   };
 }

@@ -6,7 +6,8 @@ import { type CopiedStyles, pixels } from "./copied-styles";
 
 /** The comments of Word, Excel and Google Docs, and their marks. They may name a source. */
 const MARGIN_NOTE =
-  "a[href*='#_msocom_'], a[href*='#cmnt'], .msocomtxt, .MsoCommentText, div:has(> p:first-child > a[href*='#cmnt_ref']:first-child)";
+  ".msocomtxt, .MsoCommentText, div:has(> p:first-child > a[href*='#cmnt_ref']:first-child)";
+const NOTES_MARK = /#(_msocom_|cmnt)\d+$/;
 const CLIPS_ALL = /^(rect\(([01](px)?[, ]*){4}\)|inset\((50|100)%\)|circle\(0(px)?\))$/;
 const OFF_THE_SCREEN_PIXELS = -999;
 const NAMED: Record<string, string> = {
@@ -34,7 +35,11 @@ export const PLAIN_INK: Ink = {
 };
 
 export function isMarginNote(element: Element, styles: CopiedStyles): boolean {
-  return element.matches(MARGIN_NOTE) || styles.get(element, "mso-element").startsWith("comment");
+  return (
+    NOTES_MARK.test(element.getAttribute("href") ?? "") ||
+    element.matches(MARGIN_NOTE) ||
+    styles.get(element, "mso-element").startsWith("comment")
+  );
 }
 
 export function isSeen({ isConcealed, isVisible, isTiny, colour, background }: Ink): boolean {
@@ -53,7 +58,9 @@ export function inkOf(element: Element, outer: Ink, hasSize: boolean, styles: Co
     style("font-size") || (element.matches("font[size]") ? "medium" : ""),
   ];
   const own = colourOf(style("color") || attribute("color") || (attribute("href") && "linktext"));
-  const behind = colourOf(style("background-color") || attribute("bgcolor"));
+  const behind = styles.hasBorrowedBackground(element)
+    ? ""
+    : colourOf(style("background-color") || attribute("bgcolor"));
   const hasPicture =
     element.hasAttribute("background") || !/^(none|initial|)$/.test(style("background-image"));
   const colour = own === "currentcolor" ? outer.colour : own || outer.colour;
@@ -78,7 +85,7 @@ function conceals(style: (property: string) => string, hasSize: boolean): boolea
   const isMoved = isOutOfFlow || style("position") === "relative";
   const isSized = hasSize || isOutOfFlow || /left|right/.test(style("float"));
   return (
-    pixels(style("opacity")) === 0 ||
+    (pixels(style("opacity")) === 0 && /^(none)?$/.test(style("animation-name"))) ||
     (isMoved && isAtMost(OFF_THE_SCREEN_PIXELS, "left", "top")) ||
     (isOutOfFlow && CLIPS_ALL.test(style("clip"))) ||
     CLIPS_ALL.test(style("clip-path")) ||

@@ -14,7 +14,7 @@ final class Declarations {
   private static final Set<String> PROPERTIES =
       Set.of(
           """
-          display visibility content-visibility opacity color background-color background-image \
+          display visibility content-visibility opacity animation-name color background-color background-image \
           overflow width height max-width max-height clip clip-path text-indent position top \
           bottom left right float transform translate scale margin-left margin-right padding-left \
           padding-right vertical-align font-size font-family font-weight font-style \
@@ -25,15 +25,26 @@ final class Declarations {
 
   private static final Map<String, String> OTHER_NAMES =
       Map.of(
-          "text-decoration", "text-decoration-line",
-          "white-space-collapse", "white-space",
-          "font-variant", "font-variant-position",
-          "overflow-x", "overflow",
-          "overflow-y", "overflow",
-          "margin-inline-start", "margin-left",
-          "margin-inline-end", "margin-right",
-          "padding-inline-start", "padding-left",
-          "padding-inline-end", "padding-right");
+          "text-decoration",
+          "text-decoration-line",
+          "animation",
+          "animation-name",
+          "white-space-collapse",
+          "white-space",
+          "font-variant",
+          "font-variant-position",
+          "overflow-x",
+          "overflow",
+          "overflow-y",
+          "overflow",
+          "margin-inline-start",
+          "margin-left",
+          "margin-inline-end",
+          "margin-right",
+          "padding-inline-start",
+          "padding-left",
+          "padding-inline-end",
+          "padding-right");
 
   /// No real value of those properties is longer, but for a picture's address.
   static final int MAX_VALUE_LENGTH = 1_000;

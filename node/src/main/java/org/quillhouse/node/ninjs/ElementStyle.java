@@ -62,7 +62,8 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
     }
     boolean isSized = hasSize || isOutOfFlow() || !get("float").isEmpty();
     boolean isMoved = isOutOfFlow() || get("position").equals("relative");
-    return pixels("opacity") == 0
+    boolean mayFadeIn = !get("animation-name").isEmpty() && !get("animation-name").equals("none");
+    return (pixels("opacity") == 0 && !mayFadeIn)
         || (isMoved && any(OFF_THE_SCREEN_PIXELS, "left", "top"))
         || (isOutOfFlow() && is("clip", CLIPS_ALL))
         || is("clip-path", CLIPS_ALL)

@@ -164,7 +164,7 @@ final class HtmlWalk {
     boolean beginsList = !isLabelled && (marker.equals("1.") || marker.equals("1)"));
     breakWith(beginsList ? Gap.NEW_GROUP : gap, scope);
     if (isLabelled) {
-      add(marker, item.look, scope);
+      add(marker, Look.PLAIN, scope);
       out.askForLabelsSpace(scope.styles);
     }
     writeMarked(item, scope);
@@ -222,6 +222,10 @@ final class HtmlWalk {
   private void writeMarked(Box box, Scope scope) {
     if (box.shift != null && box.hasWords()) {
       String letters = box.holdsShift ? "" : page.shortWordsOf(box);
+      // On the line, a sign between two figures would make one of them.
+      if (!Shift.hasFormsFor(letters) && out.endsInFigure() && page.isBeforeDigit(box)) {
+        letters = "";
+      }
       offTheLine(box.shift, letters, box.look, scope, it -> writeChildren(box, it));
     } else if (!box.hasWords()) {
       writeChildren(box, scope);

@@ -90,6 +90,16 @@ final class ShownPage {
     return letters.length() > MAX_SHORT_LETTERS ? "" : letters.toString();
   }
 
+  /// Whether a digit on the line touches the end of those words.
+  boolean isBeforeDigit(Box box) {
+    Run next = box.endRun < runs.size() ? runs.get(box.endRun) : null;
+    return next != null
+        && next.follows == Follows.LETTER
+        && next.shift == null
+        && !next.look.position().isSpelledOut()
+        && Character.isDigit(next.text.codePointAt(0));
+  }
+
   /// Whether the page has written its own marks around those words, or just inside their ends.
   boolean isQuoted(Box box) {
     return (beginsWithMark(box.firstRun) && endsWithMark(box.endRun - 1))
@@ -199,7 +209,8 @@ final class ShownPage {
     pass(box, isApart);
     box.firstRun = runs.size();
     if (box.display == Display.ITEM) {
-      outer.list.add(box, markerStyleOf(box, style));
+      boolean isSeen = !inside.isConcealed && box.look.isShown();
+      outer.list.add(box, isSeen ? markerStyleOf(box, style) : "none");
     } else {
       addContent(box, "before", inside);
     }
