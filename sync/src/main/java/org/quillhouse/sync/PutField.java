@@ -77,6 +77,15 @@ public final class PutField {
             || step.value().endsWith(" " + WOKEN + " "));
   }
 
+  /// Whether this stamped step is all that a write which changed nothing has left, or begins that.
+  public static boolean isOfUnchangedWrite(Edit edit) {
+    return edit instanceof Edit.Field step
+        && isStep(step)
+        && step.stamp() != null
+        && (step.value().startsWith(newLedger(""))
+            || (step.value().startsWith(RECORD) && step.stamp().transactionSteps() == 0));
+  }
+
   /// The openings of the writes that have neither landed nor been cancelled.
   public static List<Edit> undecidedIn(History story) {
     return story.version().stream()

@@ -110,7 +110,7 @@ final class StoryExport {
           if (stamp != null && !PutField.mayBeOfRefusedWrite(step)) {
             first = Math.min(first, stamp.epochSeconds());
             last = Math.max(last, stamp.epochSeconds());
-            isEdited |= !PutField.isImport(step);
+            isEdited |= !PutField.isImport(step) && !PutField.isOfUnchangedWrite(step);
           }
         }
       }

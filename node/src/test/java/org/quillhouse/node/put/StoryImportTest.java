@@ -176,6 +176,16 @@ class StoryImportTest {
   }
 
   @Test
+  void aWriteThatChangesNothingLeavesAnImportsDate() {
+    desk.statusOf(importOf(TOLL));
+
+    assertThat(desk.statusOf(desk.setFields("ana", "{}", desk.fieldsTag()))).isEqualTo(200);
+    assertThat(desk.statusOf(desk.setFields("ben", "{}", desk.fieldsTag()))).isEqualTo(200);
+
+    assertThat(export(desk.read())).contains("\"versionCreated\":\"2019-05-01T06:00:00Z\"");
+  }
+
+  @Test
   void anEmbargoThatIsNoTimeIsRefused() {
     assertThatThrownBy(() -> importOf("{'embargoedUntil':'2099-01-01 06:00'}"))
         .hasMessageContaining("embargo");

@@ -45,6 +45,7 @@ class ImportTest {
     assertThat(eve.send("GET", "/stories/old/html", "").body())
         .isEqualTo("<p>Dead: <strong>12</strong></p>");
     assertThat(eve.json("/stories/old/fields").get("embargo").asString()).startsWith("2099");
+    robot.setFields("old", "{}");
     eventually(() -> assertThat(eve.listed("before=2020-01-01")).contains("old"));
     assertThat(robot.listed("mine=true")).doesNotContain("old");
     assertThat(eve.json("/wire").get("items")).isEmpty();

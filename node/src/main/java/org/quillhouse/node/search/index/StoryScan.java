@@ -36,6 +36,8 @@ import org.quillhouse.text.history.Version;
 final class StoryScan {
   private final List<byte[]> kept = new ArrayList<>();
   private final Set<String> writers = new HashSet<>();
+  private boolean isImport;
+  private boolean isEdited;
   private final StoryState.Reader states = new StoryState.Reader();
   private final Set<AccessRecord> accessRecords = new HashSet<>();
   private final Addressees addressees = new Addressees();
@@ -120,7 +122,7 @@ final class StoryScan {
         states.state(),
         text,
         WireFingerprint.of(story, text, fields),
-        writers,
+        isImport && !isEdited ? Set.of() : writers,
         changeTime.map(it -> it.given(typedAtMillis)).orElse(typedAtMillis),
         allBytes,
         isCut,
@@ -166,8 +168,11 @@ final class StoryScan {
     ends.merge(edit.author(), edit.end(), Math::max);
     CausalStamp stamp = edit.stamp();
     if (stamp != null) {
-      if (!PutField.mayBeOfRefusedWrite(edit) && !PutField.isImport(edit)) {
+      if (PutField.isImport(edit)) {
+        isImport = true;
+      } else if (!PutField.mayBeOfRefusedWrite(edit)) {
         writers.add(edit.author().user());
+        isEdited |= !PutField.isOfUnchangedWrite(edit);
       }
       typedAtSeconds = Math.max(typedAtSeconds, stamp.epochSeconds());
     }
