@@ -6,6 +6,7 @@ import { IndexedDbStorage } from "../../src/laptop";
 import { Database } from "../../src/laptop/store/database";
 import type { LogHeader } from "../../src/laptop/store/storage";
 import { Author, encodeBatch, Replica } from "../../src/text";
+import { knownBug } from "../known-bug";
 import { Machine } from "./support/machine";
 
 const BLANK: LogHeader = {
@@ -92,6 +93,77 @@ test("however long tabs stop between transactions, a log has each write once, an
     { numRuns: Number(process.env.RUNS ?? 300) },
   );
 });
+
+/** Every record of a machine's database, with bytes as text. */
+async function dumpOf({ storageName }: Machine): Promise<string> {
+  const stores = ["logs", "heads", "entries", "notes"] as const;
+  const database = new Database(`quillhouse/${storageName}`, { stores, upgrade() {} });
+  const all = await database.transact("readonly", (store) =>
+    stores.map((it) => store(it).getAll()),
+  );
+  database.close();
+  return JSON.stringify(
+    all.map(({ result }) => result),
+    (_, value) =>
+      ArrayBuffer.isView(value) ? new TextDecoder().decode(value as Uint8Array) : value,
+  );
+}
+
+test.each(["at once", "by the next list of stories, if its tab died halfway"])(
+  "an erased copy's words leave storage %s",
+  async (when) => {
+    const machine = new Machine();
+    const { story } = await (await machine.offlineTab()).open("trial");
+    story.insert(0, "Jane Doe gave evidence.");
+    story.setField("slug", "Jane Doe");
+    await story.store();
+    expect(await dumpOf(machine)).toContain("Jane Doe");
+    if (when !== "at once") {
+      const { transact } = Database.prototype;
+      let writes = 0;
+      vi.spyOn(Database.prototype, "transact").mockImplementation(function (
+        this: Database,
+        mode,
+        request,
+      ) {
+        const isDead = mode === "readwrite" && ++writes > 1;
+        return isDead ? Promise.reject(new Error("died")) : transact.call(this, mode, request);
+      });
+    }
+
+    expect(await story.setAside(story.version())).toBe(true);
+    vi.restoreAllMocks();
+    if (when !== "at once") await (await machine.offlineTab()).laptop.stories();
+
+    expect(await dumpOf(machine)).not.toContain("Jane Doe");
+  },
+);
+
+knownBug(
+  "a tab of 0.3.0 can use its storage after another tab has the new editor",
+  /VersionError/,
+  async () => {
+    const machine = new Machine();
+    const openAsTheOldTab = () =>
+      new Promise<void>((resolve, reject) => {
+        const opening = indexedDB.open(`quillhouse/${machine.storageName}`, 2);
+        opening.onupgradeneeded = () => {
+          opening.result
+            .createObjectStore("logs", { autoIncrement: true })
+            .createIndex("copy", "copy");
+          opening.result.createObjectStore("heads").createIndex("unsaved", "header.unsaved");
+          for (const name of ["entries", "notes"]) opening.result.createObjectStore(name);
+        };
+        opening.onsuccess = () => resolve(opening.result.close());
+        opening.onerror = () => reject(new Error(opening.error?.name));
+      });
+    await openAsTheOldTab();
+
+    await (await machine.offlineTab()).open("budget");
+
+    await openAsTheOldTab();
+  },
+);
 
 test("keys that browser storage 1 had only in spare writes are kept, and leave that database", async () => {
   const machine = new Machine();

@@ -70,7 +70,14 @@ export class Logs {
   }
 
   async headers(which: "all" | "unsaved"): Promise<LogHeader[]> {
-    if (which === "all") return (await this.#all()).flatMap(({ head }) => head?.header ?? []);
+    if (which === "all") {
+      const all = await this.#all();
+      // The tab that emptied it did not live to remove its words.
+      for (const { head, heads } of all)
+        if (head?.header?.isEmptied && heads > 1)
+          this.#removeCovered(head, head.header.compactedBelow);
+      return all.flatMap(({ head }) => head?.header ?? []);
+    }
     // The index also has heads that a later one has replaced.
     const heads = await this.#database.transact("readonly", (store) =>
       store("heads").index("unsaved").getAll(IDBKeyRange.lowerBound(1)),
@@ -143,7 +150,7 @@ export class Logs {
         added.map((entry) => store("entries").add(entry, [log, entry.number, entry.id])),
       );
     const hasTurn = await this.#takeTurn(header.id, head);
-    if (hasTurn && removeBelow > 0) this.#tidy((store) => removeCovered(store, head, removeBelow));
+    if (hasTurn && removeBelow > 0) this.#removeCovered(head, removeBelow);
     if (!hasTurn)
       this.#tidy((store) =>
         added.map(({ number, id }) => store("entries").delete([log, number, id])),
@@ -169,17 +176,21 @@ export class Logs {
   }
 
   /** O(logs), and it reads no entry. */
-  async #all(): Promise<(Founding & { key: IDBValidKey; head: Head | undefined })[]> {
+  async #all(): Promise<
+    (Founding & { key: IDBValidKey; head: Head | undefined; heads: number })[]
+  > {
     const [keys, foundings, heads] = await this.#database.transact(
       "readonly",
       (store) =>
         [store("logs").getAllKeys(), store("logs").getAll(), store("heads").getAll()] as const,
     );
-    const latest = new Map<string, Head>(heads.result.map((head) => [head.log, head]));
+    const latest = new Map<string, { head: Head; heads: number }>();
+    for (const head of heads.result)
+      latest.set(head.log, { head, heads: (latest.get(head.log)?.heads ?? 0) + 1 });
     return keys.result.map((key, i) => ({
       ...foundings.result[i],
       key,
-      head: latest.get(foundings.result[i].log),
+      ...(latest.get(foundings.result[i].log) ?? { head: undefined, heads: 0 }),
     }));
   }
 
@@ -216,6 +227,17 @@ export class Logs {
       if (!isKeyTaken(failure)) throw failure;
     }
     return false;
+  }
+
+  /** Removes the entries that `head` stands in for, and earlier heads, which have words of those. */
+  #removeCovered({ log, turn, compacted }: Head, below: number): void {
+    const kept = compacted === undefined ? [log, below] : [log, below - 1, compacted];
+    this.#tidy((store) => {
+      store("entries").delete(IDBKeyRange.bound([log, 0], kept, false, true));
+      if (compacted !== undefined)
+        store("entries").delete(IDBKeyRange.bound(kept, [log, below], true));
+      if (turn > 0) store("heads").delete(range(log, 0, turn - 1));
+    });
   }
 
   /** Removes records that nothing leads to. If that fails, a compaction or a sign-out will. */
@@ -256,12 +278,6 @@ function batchesOf({ header, last, compacted }: Head, read: readonly Entry[]): U
 
 function removeLog(store: Stores, log: string): void {
   for (const name of ["heads", "entries"]) store(name).delete(range(log, 0, Infinity));
-}
-
-function removeCovered(store: Stores, { log, compacted }: Head, below: number): void {
-  const kept = compacted === undefined ? [log, below] : [log, below - 1, compacted];
-  store("entries").delete(IDBKeyRange.bound([log, 0], kept, false, true));
-  if (compacted !== undefined) store("entries").delete(IDBKeyRange.bound(kept, [log, below], true));
 }
 
 /** A shorter key sorts before those that extend it, so for entries this leaves out `to`. */
