@@ -5,6 +5,7 @@ import { hasRetyped, originalsOf } from "../../src/laptop/remake-author";
 import { copySteps } from "../../src/laptop/step-copy";
 import { editsIn } from "../../src/laptop/withdrawal";
 import { Author, decodeRows, type Edit, encodeBatch, type Id, Replica } from "../../src/text";
+import { knownBug } from "../known-bug";
 import { Machine } from "./support/machine";
 import { openForRebases } from "./support/rebase";
 
@@ -124,4 +125,16 @@ test("a tab whose remake differs from another copy's keeps its words and sends n
   const { story } = reloaded.editor;
   expect(story.refusal).toEqual({ retryable: false, reason: expect.stringContaining("double") });
   expect([story.text(), story.unsaved, story.count(successor)]).toEqual(["Not guilty", 10, 10]);
+});
+
+knownBug("such a tab goes on sending its story", /double/, async () => {
+  const { editor, local, fork } = await tabWithUnsavedWords();
+  const { successor } = remake(local.replica, fork);
+  local.onFork(fork);
+  await expect.poll(() => editor.story.count(successor)).toBe(10);
+
+  local.onFork({ author: successor, number: 0 });
+  editor.type(", says the jury.");
+
+  expect(editor.story.refusal?.reason.slice(-25)).toBeUndefined();
 });

@@ -2,9 +2,11 @@
  * What a browser adds to dialling, so that `Failover` can dial as it does in Java.
  *
  * - Chromium delays a new WebSocket after failed ones: by 1 ms after four, doubling up to 5 s after sixteen.
+ * - Firefox keeps the sockets of handshakes that were given up, and dials no more after six.
  * - Both browsers make one handshake at a time with an address, so one that hangs holds up the next.
  */
 import type { Clock } from "../clock";
+import { sparingSockets } from "./firefox-sockets";
 import type { Connection, Network, Receiver } from "./network";
 
 /** After this many dials in a row with no answer, a node is asked first whether it is there. */
@@ -45,7 +47,11 @@ interface Address {
 export function browserNetwork(sockets: Network, clock: Clock): Network {
   const addresses = new Map<string, Address>();
   const outcomes = new RecentOutcomes(clock);
-  const network = probingFirst(outcomes.counting(sockets));
+  // Chromium keeps the sockets of probes instead, so no one way suits both.
+  const isFirefox = globalThis.navigator?.userAgent.includes("Firefox/");
+  const network = probingFirst(
+    isFirefox ? sparingSockets(sockets, probe, DOUBLINGS) : outcomes.counting(sockets),
+  );
   let patienceMillis = FIRST_PATIENCE_MILLIS;
 
   function tryAgainIfDue(url: string, address: Address): void {
@@ -182,12 +188,15 @@ function probingFirst(sockets: Network): Network {
   };
 }
 
+function probe(url: string, signal: AbortSignal): Promise<Response> {
+  return fetch(new URL("/ready", url), { mode: "no-cors", cache: "no-store", signal });
+}
+
 /** It is 0 if unknown, as another origin's always is, and 503 if nothing can be reached there. */
 async function statusAt(url: string): Promise<number> {
   const signal = AbortSignal.timeout(PROBE_TIMEOUT_MILLIS);
   try {
-    const request = { mode: "no-cors", cache: "no-store", signal } as const;
-    return (await fetch(new URL("/ready", url), request)).status;
+    return (await probe(url, signal)).status;
   } catch {
     return signal.aborted ? 0 : 503;
   }
