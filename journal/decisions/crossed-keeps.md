@@ -14,6 +14,6 @@ Both edits are right by themselves, and their merge is a text that nobody chose:
 | Bring deleted characters back, so that equal Keeps are one | Deleted characters never return (promise 8). |
 | Let every page that sees the clash mend it | Those repairs cross in turn. |
 | The loser takes its own Keep back | After opposite Keeps, that types the winner's words in the loser's name, and two losers double them. |
-| **The winner keeps its wording again** | The page makes an edit that no key asked for. It does nothing if that tab has been closed, or while it has Suggest on. |
+| **The winner keeps its wording again** | The page makes an edit that no key asked for. It does nothing if that tab has been closed, or while it has Suggest on. We tried to let it past Suggest, and left that mode's guard against any change of the story as it is. |
 
 To make that edit safe, it acts only if everything that crossed its own edit was a Keep or had the very same wording. It does not act if anybody has since changed or checked the passage. With three people, a repair is itself a Keep, so the last author's settles it.

@@ -1,5 +1,6 @@
 /** Two decisions that crossed open a card, though no two edits of the text were unaware of each other. */
 import { expect, test } from "vitest";
+import { knownBug } from "../known-bug";
 import { expectNothingFromAxe } from "./support/accessibility";
 import { arrive, savedText } from "./support/fixtures";
 import { acceptFirst, desk, offers, threads } from "./support/suggesting";
@@ -125,8 +126,9 @@ test.each([
   for (const tab of [ana, ben]) await tab.cards([kept]);
 });
 
-test("a paragraph that two people restore at once is there once, and has a card", async () => {
-  const draft = "One.\nThe mayor spoke.\nEnd.";
+const draft = "One.\nThe mayor spoke.\nEnd.";
+
+async function restoredTwice(isSuggesting: boolean) {
   const [ana, ben] = await twoWith(draft);
   await replace(ben, "The mayor spoke.", "");
   await ana.shows("One.\n\nEnd.");
@@ -136,14 +138,28 @@ test("a paragraph that two people restore at once is there once, and has a card"
     await tab.press("Home");
     await tab.button("Restore this version").click();
     await tab.shows(draft);
+    if (isSuggesting) await tab.button("Suggest").click();
   }
   await ben.says("Saved");
 
   ana.proxy.mend();
 
   await ana.says("Saved");
+  await expect.poll(() => ben.cardCount()).toBe(1);
+  return [ana, ben] as const;
+}
+
+test("a paragraph that two people restore at once is there once, and has a card", async () => {
+  const tabs = await restoredTwice(false);
+
   await expect.poll(() => savedText()).toBe(draft);
-  for (const tab of [ana, ben]) await tab.cards(["The mayor spoke."]);
+  for (const tab of tabs) await tab.cards(["The mayor spoke."]);
+});
+
+knownBug("so it is if they have since turned Suggest on", /spoke.The mayor/, async () => {
+  await restoredTwice(true);
+
+  await expect.poll(() => savedText(), { timeout: 3_000 }).toBe(draft);
 });
 
 test("a card shows changes at both ends of a long sentence", async () => {
