@@ -1,7 +1,7 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import type { Socket } from "node:dgram";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
@@ -37,15 +37,17 @@ export class RestorableCluster {
     await quillhouse("backup", this.#backup, "--dir", this.#dir);
   }
 
+  /** Naming an empty file keeps `restore` from taking those in the old cluster's folder. */
   loseKeys(): void {
-    rmSync(`${this.#backup}.keys`);
+    writeFileSync(`${this.#backup}.keys`, "");
   }
 
   /** Returns what `restore` told the operator on stderr. */
   async restore(): Promise<string> {
     await this.#killNodes();
     await this.#init();
-    const { stderr } = await quillhouse("restore", this.#backup, "--dir", this.#dir);
+    const keys = `--receipt-keys=${this.#backup}.keys`;
+    const { stderr } = await quillhouse("restore", this.#backup, keys, "--dir", this.#dir);
     await this.#startNodes();
     return stderr;
   }

@@ -169,7 +169,10 @@ final class EarlierClusters {
 
   /// The keys whose receipts the restored cluster honours. Those `given` count only if one is of a
   /// cluster that is known to be of this desk: whoever has another desk's could forge edits here.
-  List<ReceiptKey> receiptKeys(List<ReceiptKey> given) {
+  ///
+  /// @param wantsNone whether the operator named an empty file of keys, so that no others are
+  ///   sought
+  List<ReceiptKey> receiptKeys(List<ReceiptKey> given, boolean wantsNone) {
     var issuers = new HashSet<Long>();
     firstClusterId.ifPresent(issuers::add);
     origin.ifPresent(it -> issuers.add(it.issuer()));
@@ -181,7 +184,7 @@ final class EarlierClusters {
       warn.accept("The receipt keys are another cluster's, and were left out.");
     }
     // No file of keys has that of a cluster which was lost before its first backup.
-    found.forEach(it -> keys.addAll(it.secret().receiptKeys()));
+    (wantsNone ? named : found).forEach(it -> keys.addAll(it.secret().receiptKeys()));
     if (keys.stream()
         .noneMatch(key -> origin.map(it -> it.issuer() == key.issuer()).orElse(true))) {
       warn.accept(

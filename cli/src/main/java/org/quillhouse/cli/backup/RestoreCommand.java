@@ -155,9 +155,9 @@ public final class RestoreCommand implements Runnable {
           askBeforeReopening();
         }
         // The folder's own may have been used, by nodes that ran from copies. Only a new secret
-        // tells
-        // laptops of the restore, and voids the tokens that had been revoked.
-        secret = ClusterSecret.generate().asRestored(earlier.receiptKeys(givenKeys));
+        // tells laptops of the restore, and voids the tokens that had been revoked.
+        boolean wantsNoKeys = keysPath != null && givenKeys.isEmpty();
+        secret = ClusterSecret.generate().asRestored(earlier.receiptKeys(givenKeys, wantsNoKeys));
         if (keepsCustomersTokens) {
           if (!found.hasOrders()) {
             throw new SetupException(
