@@ -17,3 +17,6 @@ The new test found two more of the kind. A user whose one story was over a sixte
 And a story that was only watched could have a big story's sole writer paused, in order to evict it.
 
 **Tests.** `MemoryTurnsTest`: random seeds with up to four times as many stories as fit, and one case for each form, for a read and for a kill.
+
+One of its seeds later showed a watcher on a full guest who never got a story's last keys. The guest went by the steps that the story had when it was evicted, though more had been saved before it subscribed again.
+A guest now trusts only a home's report, and a home reports to its guests as the story leaves its memory.

@@ -11,6 +11,7 @@ import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.memory.MemoryQueue;
 import org.quillhouse.sync.node.memory.StoryNeeds;
 import org.quillhouse.sync.protocol.ReplicationReply.Report;
+import org.quillhouse.sync.protocol.Vote;
 
 /// One story's [PeerDownload]s. Only one of them at a time brings a long backlog, and only once the
 /// [MemoryQueue] has found room for it. The others are parked meanwhile.
@@ -70,8 +71,13 @@ public final class PeerDownloads {
 
   /// Without the story, only a report can show that its laptops here have fallen behind.
   public void onReport(Report report) {
-    if (lacksRoom) {
-      needs.remember(story.id(), report.saved().stream().mapToLong(Map.Entry::getValue).sum());
+    if (lacksRoom || (!story.isHome() && needs.remembers(story.id()))) {
+      // A home that is leaving memory may never learn that its unsaved steps were saved.
+      long steps = report.saved().stream().mapToLong(Map.Entry::getValue).sum();
+      for (Vote vote : report.unsaved()) {
+        steps += Math.max(0, vote.count() - report.saved().count(vote.author()));
+      }
+      needs.remember(story.id(), steps);
     }
   }
 

@@ -18,6 +18,7 @@ public final class StoryNeeds {
   private static final int MAX_REMEMBERED_STORIES = 10_000;
   private static final int MAX_READ_STORIES = 8;
   private static final int READ_MILLIS = 10_000;
+  private static final long UNKNOWN = Long.MAX_VALUE;
 
   private final Map<String, List<StorySubscription>> needyByUser = new HashMap<>();
 
@@ -32,7 +33,17 @@ public final class StoryNeeds {
   private long repeatedReads;
 
   public void remember(String story, long steps) {
-    savedSteps.putLast(story, Math.max(steps, savedSteps.getOrDefault(story, 0L)));
+    long earlier = savedSteps.getOrDefault(story, UNKNOWN);
+    put(story, earlier == UNKNOWN ? steps : Math.max(steps, earlier));
+  }
+
+  /// A guest misses what is saved while it has no copy, so it must hear from a home again.
+  public void awaitReport(String story) {
+    put(story, UNKNOWN);
+  }
+
+  private void put(String story, long steps) {
+    savedSteps.putLast(story, steps);
     if (savedSteps.size() > MAX_REMEMBERED_STORIES) {
       savedSteps.pollFirstEntry();
     }
@@ -49,7 +60,7 @@ public final class StoryNeeds {
 
   /// Whether a laptop that has this many steps of the story may lack some.
   public boolean mayLack(String story, long steps) {
-    return steps < savedSteps.getOrDefault(story, Long.MAX_VALUE);
+    return steps < savedSteps.getOrDefault(story, UNKNOWN);
   }
 
   /// Whether `laptop` is waiting, and it is its turn among its user's subscriptions.

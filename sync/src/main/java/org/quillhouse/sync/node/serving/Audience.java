@@ -127,6 +127,11 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     return laptops.stream().anyMatch(laptop -> laptop.demand().need() == Need.LAPTOP);
   }
 
+  /// A guest that has no room for the story learns only from reports that its laptops lack some.
+  public void reportToGuests() {
+    nodes.stream().filter(it -> !it.isFromHome()).toList().forEach(NodeSubscriber::report);
+  }
+
   /// Tells the laptops whose edits wait that the story is waiting for memory.
   public void tellKeptOut() {
     List.copyOf(laptops).forEach(Subscriber::onKeptOut);
