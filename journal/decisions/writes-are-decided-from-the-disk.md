@@ -33,6 +33,14 @@ These were compared by reasoning, and only those in bold were built.
 `simulate --writes` leaves writes with one home by losing its large packets, and then types, kills, reboots, wipes and archives. `LateStepOracle` looks only at the disks: an edit that two had not had when a key was published, 34 s had passed or the story was archived is never published.
 It is a scene of its own, so the ordinary seeds keep their workloads.
 
+On the code before this change, 21 of its first 150 seeds failed: 11 after a key, 4 after 30 s and 6 after an archiving. That build lacked the timers too, which the simulator never ran.
+
+## Why a crossed cancellation still needs three homes
+
+Suppose that A has the write, C has its cancellation, and B is down. B may have pledged the write, having seen its own vote and A's.
+If A and C pledged the cancellation and A then lost its disk, B and C would each have a pledge, and nobody could tell which was saved.
+So a cancellation must outrank a pledge, and may do so only once two homes have promised on disk never to take the write. That is a second ballot, in R5, in the rules for copying and in the model. We did not attempt it.
+
 ## The prices
 
 - While a PUT is with one home and another home is down, that story's keys wait for the PUT to arrive.

@@ -3,6 +3,8 @@ package org.quillhouse.node.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -106,6 +108,30 @@ class HeavyStoryPutTest {
       Collections.shuffle(shuffled, random);
       put(String.join("", shuffled));
     }
+  }
+
+  @Test
+  @KnownBug("the memory that a write takes")
+  void aRobotsWriteCostsNoMoreLateInTheNight() {
+    story.insert(mallory, 0, "Dead: 100000", 0);
+    long early = bytesForAWriteAfter(1_000);
+
+    assertThat(bytesForAWriteAfter(20_000))
+        .as("the memory that a write takes")
+        .isLessThan(2 * early);
+  }
+
+  private long bytesForAWriteAfter(int more) {
+    for (int dead = 100_001; dead <= 100_000 + more; dead++) {
+      story.setField(mallory, PutField.NAME, PutField.recordPrefix("body") + dead, 0);
+      story.delete(mallory, 6, 12, 0);
+      story.insert(mallory, 6, "" + dead, 0);
+    }
+    put("Dead: 999998");
+    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = thread.getCurrentThreadAllocatedBytes();
+    put("Dead: 999999");
+    return thread.getCurrentThreadAllocatedBytes() - before;
   }
 
   private void typeApart(int letters) {
