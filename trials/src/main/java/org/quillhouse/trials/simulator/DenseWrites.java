@@ -1,12 +1,14 @@
 package org.quillhouse.trials.simulator;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Member;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.access.AccessPolicy;
@@ -29,6 +31,7 @@ import org.quillhouse.trials.simulator.actors.SimMachines;
 import org.quillhouse.trials.simulator.actors.SimScript;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.actors.World;
+import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.oracle.LateStepOracle;
 import org.quillhouse.trials.simulator.oracle.ReferenceText;
 import org.quillhouse.trials.simulator.world.EventQueue;
@@ -61,6 +64,8 @@ final class DenseWrites {
     START,
     BLACKOUT,
     WIPE,
+    BACK_UP,
+    MOVE,
     READ,
     LEAVE,
     WAIT
@@ -78,10 +83,11 @@ final class DenseWrites {
   /// The story that each PUT was made against.
   private final Map<Author, History> puts = new LinkedHashMap<>();
 
+  private final Map<SimServer, DurableState> backups = new HashMap<>();
   private final List<Author> keys = new ArrayList<>();
   private @Nullable Author lastWriter;
   private int authors;
-  private boolean hasLostADisk;
+  private boolean hasNewDisk;
   private boolean isArchived;
 
   DenseWrites(World world) {
@@ -113,7 +119,11 @@ final class DenseWrites {
 
   void play() {
     world.afterDiskWrite =
-        server -> late.onWritten(server.name(), server.durableState(), losses.hasLostAny(server));
+        server ->
+            late.onWritten(
+                server.name(),
+                server.durableState(),
+                losses.hasLostAny(server) || !server.neverComplete.isEmpty());
     world.oracle.afterPublishing(this::onPublished);
     cluster.found(true, SimMachines.PLAIN);
     pass(1_500);
@@ -146,6 +156,8 @@ final class DenseWrites {
           cluster.servers().stream().filter(_ -> !random.oneIn(3)).forEach(SimServer::start);
       case BLACKOUT -> blackOut();
       case WIPE -> wipe(server);
+      case BACK_UP -> backups.put(server, server.durableState().copy());
+      case MOVE -> move(server);
       case READ -> server.read(STORY, _ -> {});
       case LEAVE -> leave();
       case WAIT -> {
@@ -219,13 +231,13 @@ final class DenseWrites {
         OVERDUE_MILLIS / 2,
         () -> {
           if (homes().stream().allMatch(it -> stepsOn(it, write) > opening)) {
-            after(OVERDUE_MILLIS / 2, () -> closeUnlessADiskIsLost(write, opening));
+            after(OVERDUE_MILLIS / 2, () -> closeUnlessADiskIsNew(write, opening));
           }
         });
   }
 
-  private void closeUnlessADiskIsLost(Author write, int opening) {
-    if (!hasLostADisk && late.endOf(write) == opening + STEPS_A_WRITE) {
+  private void closeUnlessADiskIsNew(Author write, int opening) {
+    if (!hasNewDisk && late.endOf(write) == opening + STEPS_A_WRITE) {
       late.close(write, "30 s");
     }
   }
@@ -314,9 +326,23 @@ final class DenseWrites {
 
   private void wipe(SimServer server) {
     if (losses.claim(server)) {
-      hasLostADisk = true;
-      losses.wipe(server);
+      hasNewDisk = true;
+      DurableState backup = backups.remove(server);
+      if (backup == null) {
+        losses.wipe(server);
+      } else {
+        losses.rollBack(server, backup);
+      }
       server.start();
+    }
+  }
+
+  private void move(SimServer leaving) {
+    for (Member member : cluster.servingIn(leaving.member.rack())) {
+      if (!member.equals(leaving.member)) {
+        hasNewDisk = true;
+        cluster.assign(cluster.shards.of(STORY), member);
+      }
     }
   }
 

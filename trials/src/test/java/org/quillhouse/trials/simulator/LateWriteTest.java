@@ -31,6 +31,7 @@ import org.quillhouse.text.history.History;
 import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
+import org.quillhouse.trials.simulator.actors.OneArchiving;
 
 /// A node offers a script's write as a laptop would, so here a laptop offers the same steps.
 class LateWriteTest {
@@ -327,6 +328,26 @@ class LateWriteTest {
     // A laptop, unlike a node, would make a refused write again under another author.
     assertThat(desk.replica().history().count(WRITE)).isEqualTo(plan.getLast().end());
     assertNoAlarm();
+  }
+
+  /// An empty home's lacking a step shows nothing, since it may have voted for it.
+  @Test
+  void aRebuildKeepsTheLastKeysOfAnArchivedStory() {
+    OpenStory desk = ben.open("roll");
+    desk.insert(0, "Dead: 1");
+    cluster.millisUntil(() -> desk.unsaved() == 0);
+    ben.machine.offline();
+
+    cluster.servers.forEach(LateWriteTest::kill);
+    cluster.restart(cluster.servers.getFirst());
+    List.copyOf(cluster.servers.subList(1, 3)).forEach(cluster::wipe);
+    cluster.servers.forEach(it -> it.node.setArchived(new OneArchiving("roll", "roll.1")));
+    cluster.pass(5_000);
+    int shard = UncheckedCluster.SHARDS.of("roll");
+    cluster.servers.forEach(it -> it.node.recover(shard, List.of()));
+    cluster.pass(15_000);
+
+    assertThat(savedText()).isEqualTo("Dead: 1");
   }
 
   private OpenStory scriptBeside(boolean isAHomeDown) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.copying.CopySource.RefusedStep;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.quorum.Objections;
@@ -139,10 +140,22 @@ public final class CopyRules {
   public void refuseIfNeverSaved(Author author) {
     if (!sync.isCopying()
         || (!isTooEarly()
-            && intactSources().values().stream()
-                .anyMatch(it -> it.count(author) <= replica.count(author)))) {
+            && intactSources().entrySet().stream()
+                .filter(it -> wouldHaveWhatThisHomeLacks(it.getKey(), it.getValue()))
+                .anyMatch(it -> it.getValue().count(author) <= replica.count(author)))) {
       replica.quarantine(author);
     }
+  }
+
+  /// Whether a step that three votes have saved is on this disk or on that source's. Of two homes
+  /// that have only rebooted, at most one is a snapshot. In a rebuild, any disk may lack anything.
+  private boolean wouldHaveWhatThisHomeLacks(String source, Report report) {
+    Shard shard = story.shard();
+    return !shard.isRecovering()
+        && shard.slotOf(source) >= 0
+        && (report.completeness() == Completeness.COMPLETE
+            || (report.completeness() == Completeness.UNVERIFIED
+                && shard.completeness() == Completeness.UNVERIFIED));
   }
 
   public void onSetAside(Author author) {
