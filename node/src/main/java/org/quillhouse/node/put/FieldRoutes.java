@@ -1,5 +1,6 @@
 package org.quillhouse.node.put;
 
+import java.util.function.Consumer;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.http.ApiRequest;
@@ -8,10 +9,12 @@ import org.quillhouse.node.http.Conditions;
 import org.quillhouse.node.http.EmbargoClock;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.History;
 import tools.jackson.databind.JsonNode;
 
@@ -45,20 +48,20 @@ final class FieldRoutes {
     var changes = new FieldChanges(request.json(JsonNode.class));
     Conditions conditions = Conditions.of(request);
     var writer = new ScriptAuthors.Writer(request.name("story"), request.user(), Part.FIELDS);
+    // A tab of release 0.4.0 applies an embargo's condition to all of its author's changes.
+    boolean keepsAuthor = !changes.body().has(Embargoes.FIELD);
+    Consumer<Id> onAuthorFree = keepsAuthor ? it -> authors.giveBack(writer, it) : _ -> {};
     var write =
         new FieldWrite(
             changes,
             conditions,
-            authors.take(writer),
+            keepsAuthor ? authors.take(writer) : authors.fresh(request.user()),
             () -> request.may(UserAction.SIGN_OFF),
             clock,
             request.raw().arrivedNanos());
     try (var loan = loans.open(request.user())) {
       TurnTaker.Done done =
-          ports
-              .turnsAt(
-                  Part.FIELDS, WriteCaller.of(request), loan, it -> authors.giveBack(writer, it))
-              .land(write);
+          ports.turnsAt(Part.FIELDS, WriteCaller.of(request), loan, onAuthorFree).land(write);
       return answerWith(done.story(), done.count());
     }
   }
