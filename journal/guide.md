@@ -67,6 +67,8 @@ The [words](#words) that the entries share are at the end.
 | [An unused move](decisions/an-unused-move.md) | A blackout during a move heals itself if the newcomer never voted. Nodes still do not run `recover` themselves. |
 | [Failover's states](decisions/failover-states.md) | Seven named states, replayed by both clients. The code is clearer, and no shorter. |
 | [Browsers come back](decisions/browsers-come-back.md) | Each socket has a path of its own. Firefox behind a proxy still waits. |
+| [Versions before bytes](decisions/versions-before-bytes.md) | A home fetches only the steps that it lacks. Thirty missed keys move 1.3 MB, from 220. |
+| [Chores](decisions/chores.md) | Lasting work is repeated whatever it throws, and its failure shows for as long as it stands. |
 
 ## Storage and memory
 
@@ -81,6 +83,9 @@ The [words](#words) that the entries share are at the end.
 | [The heap budget](decisions/heap-budget.md) | One budget counts the whole heap, and a real JVM checks the count. |
 | [A backup that follows](decisions/following-backup.md) | The difference is appended twice a second, and a restore merges the parts. |
 | [Scripts' writes](decisions/script-writes.md) | A write names its text and takes the story's turn. An unanswered one can still land beside later keys. |
+| [Memory by turns](decisions/memory-by-turns.md) | Stories that do not fit get memory in one order on every node, so every key is saved in the end. |
+| [Writes are decided from the disk](decisions/writes-are-decided-from-the-disk.md) | A home judges a write by its opening step whenever it would log it. No timer decides anything. |
+| [A robot keeps its author](decisions/a-robot-keeps-its-author.md) | One author serves a user's writes to one part of a story, so a write does not slow the next. |
 
 ## Speed
 
@@ -160,6 +165,12 @@ The [words](#words) that the entries share are at the end.
 | [Sweeping the text](decisions/sweeping-the-text.md) | After many edits the review judges each passage's edits from one table. It is a hundred times as cheap, but misses its 30 s on the page's thread. |
 | [Search by language](decisions/search-by-language.md) | Each story is stemmed by its own language. |
 | [The first page](decisions/the-first-page.md) | Twelve stories fit on a laptop's screen. |
+| [A clipboard is a rectangle](decisions/a-clipboard-is-a-rectangle.md) | A paste in a table replaces exactly its cells, or is refused. |
+| [Crossed tables](decisions/crossed-tables-wait-for-an-editor.md) | The node refuses to sign off a table in which edits crossed, until an editor has checked it. |
+| [Tombstones at cells' ends](decisions/tombstones-at-the-ends-of-cells.md) | A late digit stays in its cell. Of the wrong merges, 95% remain. |
+| [Two Keeps that cross](decisions/crossed-keeps.md) | One tab gives the passage its wording once more, and the card stays open. |
+| [Copies that lack a change](decisions/copies-that-lack-a-change.md) | Deleting the original of a paste opens a card if the copy lacks a colleague's change. |
+| [What a sign-off repeats](decisions/what-a-sign-off-repeats.md) | The dialog follows each item's words by their characters, whichever button opened it. |
 
 ## The wire
 
@@ -174,6 +185,7 @@ The [words](#words) that the entries share are at the end.
 | [A known place always wins](decisions/a-known-place-always-wins.md) | A deliverer never discards a customer's saved place, so a lost URL costs no kill. |
 | [Takes](decisions/takes.md) | An excerpt gets its number in the ledger's turn. |
 | [Purge](decisions/purge.md) | One filter at the store's door keeps purged words out. |
+| [HTML as a browser shows it](decisions/html-as-a-browser-shows-it.md) | An import and a paste share one file of cases, for which Chromium vouches. |
 
 ## Users and abuse
 
@@ -187,6 +199,9 @@ The [words](#words) that the entries share are at the end.
 | [Archivings in files](decisions/archivings-in-files.md) | The gossip names immutable files, so millions of archivings fit. |
 | [Restricted stories](decisions/restricted-stories.md) | The access list travels ahead of votes and edits, so a removed user gets no later edit, with no clock. |
 | [A ring of keys](decisions/a-ring-of-keys.md) | A cluster's key is replaced while it runs. |
+| [Keys are orders](decisions/keys-are-orders.md) | A silent node is fenced by the news of a dropped key, as by that of a revocation. |
+| [A request's cost is measured](decisions/a-requests-cost-is-measured.md) | An import borrows what its thread has allocated, and users take turns on the threads. |
+| [The homes close an archived story](decisions/the-homes-close-an-archived-story.md) | A home that has the order refuses every new edit. |
 
 ## Rules in place of guesses
 
