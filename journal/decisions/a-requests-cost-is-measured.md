@@ -1,6 +1,6 @@
 # A request's cost is measured, and users take turns on the threads that pay it
 
-An import borrows the bytes that the JVM says its thread has allocated, and ends after 10 s of that thread's time. Long computations run on a few platform threads, of which a user has one at a time, and sign-offs have their own.
+An import borrows the bytes that the JVM says its thread has allocated, and ends after 3 s of that thread's time, and 2 s more for each million characters. Long computations run on a few platform threads, of which a user has one at a time, and sign-offs have their own.
 
 ## The problem
 

@@ -15,7 +15,8 @@ The import applied no style sheet, though Word, Excel and Google Docs all raise,
 | Go on ignoring style sheets, and say so in `dropped` | A footnote of Google Docs then joins its figure, in a story that got 201. |
 | Refuse every page with a style sheet | That is every file of Word. |
 | A browser, or the page's own reader, on the node | A node would need Chromium or a JavaScript engine, and would run strangers' pages in it. |
-| A library for CSS | Not tried. All that we need is to cut rules apart, past whatever Word invents, and jsoup matches the selectors. |
+| A library for CSS | Not tried. All that we need is to cut rules apart, past whatever Word invents. |
+| jsoup's selectors | Tried, and taken out after half an hour: [one match cannot be stopped or counted](../bugs/quotas/one-selector-ended-a-node.md). |
 | **A tree of what is shown, and then a writer** | Chosen. |
 
 ## The oracle

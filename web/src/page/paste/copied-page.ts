@@ -12,6 +12,8 @@ const UNSHOWN =
   "script, style, template, title, noscript, noembed, noframes, annotation, datalist, rp, iframe, video, audio, canvas, [hidden], dialog:not([open])";
 /** Word writes a list as paragraphs, each with its bullet or number in such an element. It may wrap the style. */
 export const WORD_LABEL = '[style*="mso-list" i][style*="Ignore" i]';
+/** They are given other displays so that their table scrolls or shrinks, and keep their places. */
+const TABLE_PARTS = "table, tbody, thead, tfoot, tr, td, th";
 const TABLE_TAGS: Record<string, string> = {
   table: "table",
   "table-row-group": "tbody",
@@ -80,7 +82,7 @@ export class CopiedPage {
     // A parsed document runs no script and loads nothing.
     const page = new DOMParser().parseFromString(html, "text/html");
     this.#styles = new CopiedStyles(page);
-    for (const each of page.querySelectorAll("body :not(table, tbody, thead, tfoot, tr, td, th)")) {
+    for (const each of page.querySelectorAll(`body :not(${TABLE_PARTS})`)) {
       const tag = TABLE_TAGS[this.style(each, "display")];
       if (tag) this.#styles.retag(each, tag);
     }
@@ -207,10 +209,10 @@ export class CopiedPage {
         this.#unseen.add(lettersOf(each.textContent));
       return;
     }
-    const isInline = node.matches(INLINE);
+    const [isInline, around] = [node.matches(INLINE), this.style(node.parentElement, "display")];
     const isBlock =
-      node.matches("br") ||
-      /flex|grid/.test(this.style(node.parentElement, "display")) ||
+      node.matches(`br, ${TABLE_PARTS}`) ||
+      /^(flex|grid)/.test(around) ||
       (display
         ? !/^(inline|contents|initial|ruby|math)/.test(display)
         : !isInline && (!outer.isRunningText || node.matches(BLOCKS)));
@@ -218,6 +220,7 @@ export class CopiedPage {
     if (node instanceof HTMLImageElement) this.#readPicture(node, within);
     const isApart =
       !isInline ||
+      /flex|grid/.test(around) ||
       display.startsWith("inline-") ||
       ["margin-left", "margin-right", "padding-left", "padding-right"].some(
         (side) => Math.abs(pixels(style(side))) > 1,
@@ -242,9 +245,7 @@ export class CopiedPage {
     const style = (property: string) => this.style(node, property).replace(/^(inherit|unset)$/, "");
     const family = style("font-family") || (node.getAttribute("face")?.toLowerCase() ?? "");
     const spaces = style("white-space");
-    const hasSize = isBlock
-      ? !node.matches("table, tbody, thead, tfoot, tr, td, th")
-      : style("display").startsWith("inline-");
+    const hasSize = isBlock ? !node.matches(TABLE_PARTS) : style("display").startsWith("inline-");
     return {
       keepsSpaces: spaces ? /^(pre|break)/.test(spaces) : outer.keepsSpaces || node.matches("pre"),
       isRunningText:

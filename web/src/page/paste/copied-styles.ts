@@ -4,13 +4,13 @@ const OTHER_NAMES: Record<string, string> = {
   "font-variant": "font-variant-position",
   "list-style": "list-style-type",
   animation: "animation-name",
-  "overflow-x": "overflow",
-  "overflow-y": "overflow",
 };
 /** A name, and a value that may have semicolons in its strings and brackets. */
 const DECLARATION = /([\w-]+)\s*:((?:"[^"]*"|'[^']*'|\([^()]*\)|[^;])*)/g;
 const FONT =
   /(?<![\w.-])([\d.]+(?:[a-z]+|%)|0|[a-z-]*(?:small|large)[a-z]*|medium)(?:\s*\/\s*\S+)?\s+(.+)/;
+const NO_COLOUR =
+  /^[-+.\d/]|(url|gradient|image-set)\(|repeat|-box|^(none|scroll|fixed|local|left|right|top|bottom|center|auto|cover|contain|space|round|initial)\b/;
 const PIXELS: Record<string, number> = {
   "": 1,
   px: 1,
@@ -20,6 +20,8 @@ const PIXELS: Record<string, number> = {
   cm: 37.8,
   mm: 3.78,
   rem: 16,
+  vw: 12.8,
+  vh: 7.2,
 };
 const EMS: Record<string, number> = { em: 1, "%": 0.01, ex: 0.5, ch: 0.5 };
 
@@ -139,16 +141,18 @@ function specificityOf(selector: string): number {
 function partsOf(name: string, value: string): [string, string][] {
   const words = value.match(/(?:\([^()]*\)|\S)+/g) ?? [];
   if (name === "margin" || name === "padding") {
-    const [all = "", right = all, , left = right] = words;
-    return Object.entries({ [`${name}-left`]: left, [`${name}-right`]: right });
+    const [top = "", right = top, bottom = top, left = right] = words;
+    return Object.entries({ top, right, bottom, left }).map(([side, its]) => [
+      `${name}-${side}`,
+      its,
+    ]);
   }
   if (name === "background") {
-    const isOneColour = words.length === 1 && !/^(url|.*gradient)\(/.test(value);
-    return Object.entries({
-      "background-color": isOneColour ? value : "transparent",
-      "background-image": isOneColour ? "none" : value,
-    });
+    const colour = words.find((word) => !NO_COLOUR.test(word)) ?? "transparent";
+    const picture = /(url|gradient|image-set)\(/.test(value) ? value : "none";
+    return Object.entries({ "background-color": colour, "background-image": picture });
   }
+  if (/^overflow-[xy]$/.test(name)) return value === "visible" ? [] : [["overflow", value]];
   const font = name === "font" && FONT.exec(value);
   if (!font) return value === "" ? [] : [[name, value]];
   const [before, [, size = "", family = ""]] = [value.slice(0, font.index), font];

@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /// What one rule or one `style` says of the properties that can change the meaning of words.
-/// Shorthands are taken apart, and all values but `content` are in lower case.
+/// Shorthands are taken apart, and all values but `content` and variables are in lower case.
 final class Declarations {
   private static final Set<String> PROPERTIES =
       Set.of(
@@ -17,7 +17,7 @@ final class Declarations {
           display visibility content-visibility opacity animation-name color background-color background-image \
           overflow width height max-width max-height clip clip-path text-indent position top \
           bottom left right float transform translate scale margin-left margin-right padding-left \
-          padding-right vertical-align font-size font-family font-weight font-style \
+          padding-right padding-top padding-bottom vertical-align font-size font-family font-weight font-style \
           font-variant-position font-feature-settings text-decoration-line white-space \
           list-style-type caption-side content quotes direction unicode-bidi mso-list mso-element\
           """
@@ -33,10 +33,6 @@ final class Declarations {
           "white-space",
           "font-variant",
           "font-variant-position",
-          "overflow-x",
-          "overflow",
-          "overflow-y",
-          "overflow",
           "margin-inline-start",
           "margin-left",
           "margin-inline-end",
@@ -56,6 +52,11 @@ final class Declarations {
       Pattern.compile(
           "none|contents|(-webkit-|inline|block|flex|grid|flow|table|list-item|ruby|math|var\\().*"
               + "|inherit|initial|unset|revert");
+
+  private static final Pattern PICTURE = Pattern.compile("(url|gradient|image-set)\\(");
+  private static final Pattern NO_COLOUR =
+      Pattern.compile(
+          "[-+.\\d].*|[\\w-]*(url|gradient|image-set)\\(.*|.*(repeat|-box).*|none|scroll|fixed|local|left|right|top|bottom|center|auto|cover|contain|space|round|initial");
 
   private static final Pattern FONT =
       Pattern.compile(
@@ -79,7 +80,7 @@ final class Declarations {
     Matcher mark = IMPORTANT.matcher(declaration);
     boolean isImportant = mark.find(colon);
     int end = isImportant ? mark.start() : declaration.length();
-    if (name.equals("content")) {
+    if (name.equals("content") || name.startsWith("--")) {
       (isImportant ? important : normal).put(name, declaration.substring(colon + 1, end).strip());
     } else {
       String value = declaration.substring(colon + 1, Math.min(end, colon + MAX_VALUE_LENGTH));
@@ -91,10 +92,18 @@ final class Declarations {
     switch (value.isEmpty() ? "" : name) {
       case "font" -> setFont(value, into);
       case "background" -> {
-        boolean isOneColour =
-            CssSyntax.split(value, " ,").size() == 1 && !value.matches("(url|.*gradient)\\(.*");
-        into.put("background-color", isOneColour ? value : "transparent");
-        into.put("background-image", isOneColour ? "none" : value);
+        into.put(
+            "background-color",
+            CssSyntax.split(value, " ,/").stream()
+                .filter(it -> !NO_COLOUR.matcher(it).matches())
+                .findAny()
+                .orElse(CssValues.TRANSPARENT));
+        into.put("background-image", PICTURE.matcher(value).find() ? value : "none");
+      }
+      case "overflow-x", "overflow-y" -> {
+        if (!value.equals("visible")) {
+          into.put("overflow", value);
+        }
       }
       case "list-style" ->
           into.put(
@@ -107,6 +116,12 @@ final class Declarations {
         List<String> sides = CssSyntax.split(value, " ");
         String right = sides.size() > 1 ? sides.get(1) : value;
         into.put(name + "-right", right);
+        if (name.equals("padding")) {
+          into.put("padding-top", sides.size() > 1 ? sides.get(0) : value);
+          into.put(
+              "padding-bottom",
+              sides.size() > 2 ? sides.get(2) : into.getOrDefault("padding-top", value));
+        }
         into.put(name + "-left", sides.size() > 3 ? sides.get(3) : right);
       }
       case "display" -> {
@@ -115,7 +130,7 @@ final class Declarations {
         }
       }
       default -> {
-        if (!value.isEmpty() && (PROPERTIES.contains(name) || name.startsWith("--"))) {
+        if (!value.isEmpty() && PROPERTIES.contains(name)) {
           into.put(name, value);
         }
       }

@@ -1,5 +1,6 @@
 package org.quillhouse.node.ninjs;
 
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
       Pattern.compile("rect\\(([01](px)?[, ]*){4}\\)|inset\\((50|100)%\\)|circle\\(0(px)?\\)");
 
   private static final Pattern SHRINKS_AWAY = Pattern.compile(".*scale[xy]?\\(0\\).*");
-  private static final Pattern CUTS_OFF = Pattern.compile("(hidden|clip).*");
+  private static final Pattern CUTS_OFF = Pattern.compile(".*(hidden|clip|auto|scroll).*");
   private static final String[] SIDES = {
     "margin-left", "margin-right", "padding-left", "padding-right"
   };
@@ -37,9 +38,10 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
     for (int left = MAX_VARIABLES; left > 0 && isWholeVariable(value); left--) {
       String inside = value.substring("var(".length(), value.length() - 1);
       int comma = CssSyntax.find(inside, 0, ",");
-      value = variable(inside.substring(0, comma).strip());
+      value = variable(inside.substring(0, comma).strip().toLowerCase(Locale.ROOT));
       value =
           value.isEmpty() && comma < inside.length() ? inside.substring(comma + 1).strip() : value;
+      value = property.equals("content") ? value : value.toLowerCase(Locale.ROOT);
     }
     return value.equals("inherit") || value.equals("unset") ? "" : value;
   }
@@ -73,7 +75,8 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
                 || get("scale").equals("0")
                 || is("transform", SHRINKS_AWAY)
                 || (is("overflow", CUTS_OFF)
-                    && any(1, "width", "height", "max-width", "max-height"))));
+                    && (any(1, "width", "max-width")
+                        || (any(1, "height", "max-height") && !hasRoomAbove())))));
   }
 
   /// Whether it keeps the words on its two sides apart.
@@ -84,6 +87,11 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
       }
     }
     return false;
+  }
+
+  /// What overflows is cut off outside the padding.
+  private boolean hasRoomAbove() {
+    return pixels("padding-top") > 1 || pixels("padding-bottom") > 1;
   }
 
   private boolean is(String property, Pattern values) {
@@ -100,14 +108,16 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
   }
 
   private static boolean isWholeVariable(String value) {
-    return value.startsWith("var(") && value.endsWith(")");
+    return value.length() < Declarations.MAX_VALUE_LENGTH
+        && value.startsWith("var(")
+        && CssSyntax.find(value, "var(".length(), ")") == value.length() - 1;
   }
 
   private String variable(String name) {
     for (ElementStyle style = this; style != null; style = style.outer) {
       String value = style.values.get(name);
       if (value != null) {
-        return value;
+        return value.length() > Declarations.MAX_VALUE_LENGTH ? "unknown" : value;
       }
     }
     return "";

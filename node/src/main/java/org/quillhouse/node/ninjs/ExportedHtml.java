@@ -73,6 +73,7 @@ final class ExportedHtml {
   }
 
   static Optional<FormattedText> read(String html, String plain, ReadingCost cost) {
+    cost.allowFor(html);
     try {
       FormattedText text = new ExportedHtml(html, plain, cost).guess();
       // A link is written again in each of its paragraphs, so the HTML could be far longer.

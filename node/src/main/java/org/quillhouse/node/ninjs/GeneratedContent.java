@@ -1,5 +1,7 @@
 package org.quillhouse.node.ninjs;
 
+import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,44 +13,65 @@ final class GeneratedContent {
   private static final Pattern COUNTER =
       Pattern.compile("counters?\\([^,)]*+(?:, *+[\"'][^,)]*+)?(?:, *+([\\w-]++))?");
 
+  /// A string, a function, a keyword, or the slash before what is only for those who listen.
+  private static final Pattern PART =
+      Pattern.compile("(?s)([\"'])((?:\\\\.|(?!\\1).)*+)\\1?|([\\w-]++)(?:\\(([^)]*+)\\))?|/");
+
+  private static final Pattern BULLET =
+      Pattern.compile("[\\s\\u00a0]*+[•◦▪●○■□‣·◆❖➢►▸*o]?[\\s\\u00a0]*+");
+
   private GeneratedContent() {}
 
-  /// @param content the value of CSS's property of that name
-  static String wordsOf(String content, Element element, Consumer<String> drop) {
+  /// @param style that of the pseudo-element
+  static String wordsOf(ElementStyle style, Element element, Consumer<String> drop) {
     var words = new StringBuilder();
-    // What follows a slash is for those who listen.
-    for (String part :
-        CssSyntax.split(content.substring(0, CssSyntax.find(content, 0, "/")), " \n")) {
-      if (part.length() >= 2 && "\"'".indexOf(part.charAt(0)) >= 0) {
-        words.append(CssSyntax.unescaped(part.substring(1, part.length() - 1)));
-      } else if (part.startsWith("attr(") && part.endsWith(")")) {
-        words.append(element.attr(part.substring("attr(".length(), part.length() - 1).strip()));
-      } else if (!part.matches("none|normal|.*-quote")) {
-        drop.accept("numbers and pictures that the style sheet draws");
+    Matcher part = PART.matcher(contentOf(style));
+    while (part.find() && !part.group().equals("/")) {
+      switch (part.group(3) == null ? "" : part.group(3).toLowerCase(Locale.ROOT)) {
+        case "" -> words.append(CssSyntax.unescaped(part.group(2)));
+        case "attr" -> words.append(element.attr(String.valueOf(part.group(4)).strip()));
+        case "open-quote" -> words.append(element.nameIs("q") ? "" : "“");
+        case "close-quote" -> words.append(element.nameIs("q") ? "" : "”");
+        case "none", "normal", "no-open-quote", "no-close-quote" -> {}
+        default -> drop.accept("numbers and pictures that the style sheet draws");
       }
-      if (words.length() > Declarations.MAX_VALUE_LENGTH) {
-        throw HttpProblem.badRequest("The style sheet draws over 1,000 characters in one place.");
-      }
+      checkLength(words);
     }
     // An icon's font has its pictures in Unicode's private area.
     return words.toString().replaceAll("\\p{Co}", "");
   }
 
-  /// For an item whose marker is drawn so.
-  ///
-  /// @param own its `list-style-type`
-  static String listStyleOf(String content, String own, Element item, Consumer<String> drop) {
+  /// The `list-style-type` that this pseudo-element of an item stands for, if it only draws a
+  /// number or a bullet. Google Docs turns a list's own markers off, and draws them so.
+  static Optional<String> listStyleOf(ElementStyle style, Element item, Consumer<String> drop) {
+    String content = contentOf(style);
+    if (content.isEmpty()) {
+      return Optional.empty();
+    }
     Matcher counter = COUNTER.matcher(content);
     if (counter.find()) {
-      String style = counter.group(1) == null ? "decimal" : counter.group(1);
+      String counted = counter.group(1) == null ? "decimal" : counter.group(1);
       if (content.contains("counters(") || counter.find()) {
         drop.accept("the outer levels of lists' numbers");
       }
-      return style;
+      return Optional.of(counted);
     }
-    String words = wordsOf(content, item, drop).strip();
-    return words.codePoints().anyMatch(Character::isLetterOrDigit) && !words.equals("o")
-        ? "\"" + words + "\""
-        : own;
+    String words = wordsOf(style, item, drop);
+    return Optional.of("disc").filter(_ -> !words.isBlank() && BULLET.matcher(words).matches());
+  }
+
+  private static String contentOf(ElementStyle style) {
+    String content = style.get("display").equals("none") ? "" : style.get("content");
+    if (content.startsWith("url(")) {
+      return "url()";
+    }
+    checkLength(content);
+    return content;
+  }
+
+  private static void checkLength(CharSequence content) {
+    if (content.length() > Declarations.MAX_VALUE_LENGTH) {
+      throw HttpProblem.badRequest("The style sheet draws over 1,000 characters in one place.");
+    }
   }
 }

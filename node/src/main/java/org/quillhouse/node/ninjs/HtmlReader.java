@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jsoup.nodes.Document;
 import org.jsoup.nodes.Element;
+import org.jsoup.nodes.LeafNode;
 import org.jsoup.parser.Parser;
 import org.jsoup.parser.StreamParser;
 import org.jsoup.parser.Tag;
@@ -52,7 +53,10 @@ record HtmlReader(ReadingCost cost, Consumer<String> drop) {
     if (!parser.getErrors().isEmpty()) {
       throw notWellFormed(parser.getErrors().getFirst().toString());
     }
-    if (!html.isXml && CELL.matcher(html.markup).find() && !TABLE.matcher(html.markup).find()) {
+    if (!html.isXml
+        && CELL.matcher(html.markup).find()
+        && !TABLE.matcher(html.markup).find()
+        && page.nodeStream(LeafNode.class).noneMatch(it -> CELL.matcher(it.nodeValue()).find())) {
       throw HttpProblem.badRequest(
           "The HTML has cells but no <table>, so a browser runs their words together.");
     }

@@ -55,7 +55,10 @@ final class HtmlTags {
 
   /// @param declared its `display` in CSS
   static Display displayOf(String name, String declared, boolean isInRunningText) {
-    return switch (name.equals("br") ? "" : declared) {
+    // A table's parts are given other displays so that it scrolls or shrinks, and keep their
+    // places.
+    boolean isFixed = name.equals("br") || (OTHERS.containsKey(name) && !name.equals("li"));
+    return switch (isFixed ? "" : declared) {
       case "", "revert" -> {
         boolean isInline = INLINE.contains(name) || (isInRunningText && !BLOCKS.contains(name));
         yield OTHERS.getOrDefault(name, isInline ? Display.INLINE : Display.BLOCK);
@@ -69,12 +72,9 @@ final class HtmlTags {
       case "table-row" -> Display.ROW;
       case "table-cell" -> Display.CELL;
       default ->
-          // A table that is made a block, so that it can scroll, still has its rows.
-          name.equals("table")
-              ? Display.TABLE
-              : declared.matches("inline.*|contents|initial|ruby.*|math")
-                  ? Display.INLINE
-                  : Display.BLOCK;
+          declared.matches("inline.*|contents|initial|ruby.*|math")
+              ? Display.INLINE
+              : Display.BLOCK;
     };
   }
 

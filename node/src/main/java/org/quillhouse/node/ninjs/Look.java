@@ -59,16 +59,23 @@ record Look(
     static final Ink PLAIN = new Ink(true, CssValues.BLACK, CssValues.WHITE);
 
     boolean blendsIn() {
-      return colour.equals(background)
+      return CssValues.areAlike(colour, background)
           || (colour.equals(CssValues.TRANSPARENT) && !background.isEmpty());
     }
 
     Ink inner(Element element, ElementStyle style) {
       String visibility = style.get("visibility");
       String own =
-          or(style.get("color"), lower(element.attr(element.nameIs("body") ? "text" : "color")));
-      own = own.isEmpty() && element.nameIs("a") && element.hasAttr("href") ? "linktext" : own;
-      String behind = or(style.get("background-color"), lower(element.attr("bgcolor")));
+          or(
+              style.get("color"),
+              CssValues.inAttribute(
+                  lower(element.attr(element.nameIs("body") ? "text" : "color"))));
+      boolean isLink = element.nameIs("a") && element.hasAttr("href");
+      own = isLink && !style.values().containsKey("color") ? "linktext" : own;
+      own = own.isEmpty() || own.equals("currentcolor") ? colour : CssValues.colour(own);
+      String behind =
+          or(style.get("background-color"), CssValues.inAttribute(lower(element.attr("bgcolor"))));
+      behind = behind.equals("currentcolor") ? own : behind;
       behind = CssValues.colour(behind.isEmpty() ? CssValues.TRANSPARENT : behind);
       boolean hasPicture =
           element.hasAttr("background") || !NO_PICTURE.contains(style.get("background-image"));
@@ -76,7 +83,7 @@ record Look(
           visibility.isEmpty()
               ? isVisible
               : !visibility.equals("hidden") && !visibility.equals("collapse"),
-          own.isEmpty() || own.equals("currentcolor") ? colour : CssValues.colour(own),
+          own,
           hasPicture
               ? ""
               : behind.equals(CssValues.TRANSPARENT) || behind.equals("initial")

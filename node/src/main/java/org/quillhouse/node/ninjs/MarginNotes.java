@@ -14,7 +14,7 @@ final class MarginNotes {
     }
     return style.get("mso-element").startsWith("comment")
         || element.hasClass("msocomtxt")
-        || element.hasClass("MsoCommentText")
+        || (element.hasClass("MsoCommentText") && element.selectFirst("a.msocomoff") != null)
         || (element.nameIs("div") && isOfGoogleDocs(element));
   }
 

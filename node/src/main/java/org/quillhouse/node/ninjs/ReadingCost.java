@@ -17,14 +17,18 @@ final class ReadingCost {
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
-  /// The longest story takes about two seconds.
-  private static final Duration MAX_TIME = Duration.ofSeconds(10);
+  /// With the next, over ten times what real pages take.
+  private static final Duration LEAST_TIME = Duration.ofSeconds(3);
+
+  private static final int NANOS_A_CHARACTER = 2_000;
 
   private static final int STEPS_A_CHECK = 32;
+  private static final int LONG_CHARACTERS = 1_000;
 
   private final LongConsumer reserve;
   private final long beganNanos = THREADS.getCurrentThreadCpuTime();
   private final long beganBytes = THREADS.getCurrentThreadAllocatedBytes();
+  private long allowedNanos = LEAST_TIME.toNanos();
   private int steps;
 
   /// @param reserve is told how many bytes are needed so far, and may throw
@@ -41,8 +45,21 @@ final class ReadingCost {
     }
   }
 
+  /// Asks beforehand for what one call may make of a long text.
+  void before(String text, int bytesACharacter) {
+    if (text.length() > LONG_CHARACTERS) {
+      reserve.accept(allocatedBytes() + (long) bytesACharacter * text.length());
+    }
+  }
+
+  /// A longer text may take longer.
+  void allowFor(String text) {
+    allowedNanos += (long) NANOS_A_CHARACTER * text.length();
+  }
+
   /// Checks the cost whenever a parser asks for more of `text`.
   Reader readerOf(String text) {
+    allowFor(text);
     return new FilterReader(new StringReader(text)) {
       @Override
       public int read(char[] into, int offset, int length) throws IOException {
@@ -52,10 +69,14 @@ final class ReadingCost {
     };
   }
 
+  private long allocatedBytes() {
+    return THREADS.getCurrentThreadAllocatedBytes() - beganBytes;
+  }
+
   private void check() {
-    reserve.accept(THREADS.getCurrentThreadAllocatedBytes() - beganBytes);
-    if (THREADS.getCurrentThreadCpuTime() - beganNanos > MAX_TIME.toNanos()) {
-      throw new HttpProblem(413, "This HTML is too intricate: reading it takes over 10 seconds.");
+    reserve.accept(allocatedBytes());
+    if (THREADS.getCurrentThreadCpuTime() - beganNanos > allowedNanos) {
+      throw new HttpProblem(413, "This HTML is too intricate: reading it takes too long.");
     }
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jsoup.nodes.Comment;
@@ -204,14 +205,12 @@ final class ShownPage {
     String name = element.normalName();
     boolean isApart =
         style.hasRoomBeside()
+            || outer.isFlexible
             || style.get("display").startsWith("inline-")
             || !HtmlTags.INLINE.contains(name);
     pass(box, isApart);
     box.firstRun = runs.size();
-    if (box.display == Display.ITEM) {
-      boolean isSeen = !inside.isConcealed && box.look.isShown();
-      outer.list.add(box, isSeen ? markerStyleOf(box, style) : "none");
-    } else {
+    if (box.display != Display.ITEM || !addItem(box, inside, outer.list)) {
       addContent(box, "before", inside);
     }
     addChildren(box, inside);
@@ -315,7 +314,9 @@ final class ShownPage {
       drop.accept(StyleSheets.NOT_APPLIED);
     }
     Display display = HtmlTags.displayOf(name, style.get("display"), outer.isRunningText);
-    if (display == Display.INLINE && outer.isFlexible) {
+    if (display == Display.INLINE
+        && outer.isFlexible
+        && !outer.style.get("display").startsWith("inline")) {
       display = Display.BLOCK;
     } else if (display == Display.CAPTION && isCaptionBelow(element, style, outer.style)) {
       display = Display.LAST_CAPTION;
@@ -382,13 +383,20 @@ final class ShownPage {
     return false;
   }
 
-  /// Google Docs turns a list's own markers off, and draws them as `content`.
-  private String markerStyleOf(Box item, ElementStyle style) {
-    String content =
-        style.inner(sheets.of(item.element, "marker")).get("content")
-            + style.inner(sheets.of(item.element, "before")).get("content");
-    String own = item.look.listStyle();
-    return content.isEmpty() ? own : GeneratedContent.listStyleOf(content, own, item.element, drop);
+  /// Returns whether its `::before` is its marker.
+  private boolean addItem(Box item, Around inside, HtmlList list) {
+    ElementStyle before = inside.style.inner(sheets.of(item.element, "before"));
+    ElementStyle marker = inside.style.inner(sheets.of(item.element, "marker"));
+    Optional<String> drawn = GeneratedContent.listStyleOf(before, item.element, drop);
+    String style =
+        GeneratedContent.listStyleOf(marker, item.element, drop)
+            .orElseGet(() ->
+                marker.get("content").isEmpty()
+                    ? item.look.listStyle()
+                    : "\"" + GeneratedContent.wordsOf(marker, item.element, drop) + "\"");
+    boolean isSeen = !inside.isConcealed && item.look.isShown();
+    list.add(item, isSeen ? drawn.filter(it -> !it.equals("disc")).orElse(style) : "none");
+    return drawn.isPresent();
   }
 
   private void addContent(Box box, String part, Around inside) {
@@ -399,14 +407,17 @@ final class ShownPage {
     ElementStyle style = inside.style.inner(values);
     String content = style.get("content");
     box.hasQuotationMarks &= content.isEmpty() || content.endsWith("-quote");
-    String words = GeneratedContent.wordsOf(content, box.element, drop);
-    if (!words.isEmpty() && !style.get("display").equals("none")) {
+    String words = GeneratedContent.wordsOf(style, box.element, drop);
+    if (!words.isEmpty()) {
+      // A dash that stands apart is no minus sign.
+      boolean isApart =
+          style.hasRoomBeside() || style.isOutOfFlow() || !style.get("width").isEmpty();
       Box drawn = boxFor(new Element("span"), style, inside);
-      pass(drawn, style.hasRoomBeside());
+      pass(drawn, false);
       drawn.firstRun = runs.size();
-      addText(drawn, words, inside(drawn, style, inside));
+      addText(drawn, isApart ? " " + words + " " : words, inside(drawn, style, inside));
       drawn.endRun = runs.size();
-      pass(drawn, style.hasRoomBeside());
+      pass(drawn, false);
       attach(drawn, box);
     }
   }

@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jsoup.nodes.Element;
-import org.jsoup.select.Evaluator;
 import org.quillhouse.node.http.HttpProblem;
 
 /// The cascade of a page's own style sheets and `style` attributes, on a desk's screen. Word, Excel
@@ -25,19 +24,19 @@ final class StyleSheets {
 
   private static final int SCREEN_PIXELS = 1_280;
   private static final int MAX_DEPTH = 8;
+
+  /// For each character: a few copies, or a string and its entry for every two.
+  private static final int BYTES_TO_COPY = 12;
+
+  private static final int BYTES_TO_SPLIT = 128;
+
   private static final Pattern CLASS = Pattern.compile("\\.[\\w-]++");
   private static final Pattern WIDTH =
       Pattern.compile("\\( *(min|max)-(?:device-)?width *:(.*)\\)");
   private static final Pattern CHANGES_MEANING =
       Pattern.compile(
-          "display=none|visibility=(hidden|collapse)|opacity=0|font-size=0[a-z]*|content=.*[\\p{L}\\d−-].*"
+          "(?s)display=none|visibility=(hidden|collapse)|opacity=0|font-size=0[a-z]*|content=(?!none|normal).*[\\p{L}\\d−-].*"
               + "|.*line-through.*|(vertical-align|font-variant-position)=(super|sub)");
-
-  private enum Applies {
-    NO,
-    UNKNOWN,
-    YES
-  }
 
   /// What the rules around a rule say of it.
   private record Within(List<String> selectors, boolean isCertain, boolean isInLayer, int depth) {
@@ -55,7 +54,7 @@ final class StyleSheets {
           .thenComparingInt(it -> it.selector.specificity())
           .thenComparingInt(Rule::order);
 
-  private final Element root;
+  private final PagePlaces places;
   private final ReadingCost cost;
   private final Consumer<String> drop;
 
@@ -68,7 +67,7 @@ final class StyleSheets {
   private int order;
 
   StyleSheets(Element page, ReadingCost cost, Consumer<String> drop) {
-    root = page;
+    places = new PagePlaces(page, cost);
     this.cost = cost;
     this.drop = drop;
     for (Element sheet : page.getElementsByTag("style")) {
@@ -76,7 +75,9 @@ final class StyleSheets {
       if (applies != Applies.NO
           && sheet.attr("type").matches("(?i)(text/css)?")
           && sheet.closest("template, noscript") == null) {
-        String css = (sheet.data() + sheet.wholeOwnText()).replace("<!--", " ").replace("-->", " ");
+        String written = sheet.data() + sheet.wholeOwnText();
+        cost.before(written, BYTES_TO_COPY);
+        String css = written.replace("<!--", " ").replace("-->", " ");
         read(
             CssSyntax.withoutComments(css),
             new Within(List.of(), applies == Applies.YES, false, 0));
@@ -116,6 +117,7 @@ final class StyleSheets {
   private List<String> classKeysOf(Element element) {
     List<String> known = classKeys.get(element.attr("class"));
     if (known == null) {
+      cost.before(element.attr("class"), BYTES_TO_SPLIT);
       known = element.classNames().stream().map(it -> "." + lower(it)).toList();
       classKeys.put(element.attr("class"), known);
     }
@@ -123,6 +125,7 @@ final class StyleSheets {
   }
 
   private Declarations declaredIn(String style) {
+    cost.before(style, BYTES_TO_COPY);
     var declared = new Declarations();
     CssSyntax.forEachItem(
         CssSyntax.withoutComments(style),
@@ -154,12 +157,11 @@ final class StyleSheets {
   private void addMatching(
       Map<String, List<Rule>> byKey, String key, Element element, List<Rule> found) {
     for (Rule rule : byKey.getOrDefault(key, List.of())) {
-      cost.step();
-      Evaluator evaluator = rule.selector.evaluator();
-      if (evaluator != null && !evaluator.matches(root, element)) {
+      Applies applies = rule.selector.to(element, places);
+      if (applies == Applies.NO) {
         continue;
       }
-      if (evaluator != null && rule.within.isCertain) {
+      if (applies == Applies.YES && rule.within.isCertain) {
         found.add(rule);
       } else if (changesMeaning(rule.declared) && element.hasText()) {
         throw HttpProblem.badRequest(
@@ -173,7 +175,11 @@ final class StyleSheets {
   private static boolean changesMeaning(Declarations declared) {
     return List.of(declared.normal, declared.important).stream()
         .flatMap(it -> it.entrySet().stream())
-        .anyMatch(it -> CHANGES_MEANING.matcher(it.getKey() + "=" + it.getValue()).matches());
+        .anyMatch(it ->
+            it.getValue().length() > Declarations.MAX_VALUE_LENGTH
+                ? it.getKey().equals("content") && !it.getValue().startsWith("url(")
+                : !it.getKey().startsWith("--")
+                    && CHANGES_MEANING.matcher(it.getKey() + "=" + it.getValue()).matches());
   }
 
   private void read(String css, Within within) {
@@ -182,6 +188,7 @@ final class StyleSheets {
     }
     var declared = new Declarations();
     int place = order++;
+    cost.before(css, BYTES_TO_COPY);
     CssSyntax.forEachItem(
         css,
         (head, body) -> {
@@ -193,13 +200,14 @@ final class StyleSheets {
           } else if (head.startsWith("@")) {
             readAtRule(lower(head), body, within);
           } else {
+            cost.before(head, BYTES_TO_SPLIT);
             CLASS.matcher(head).results().forEach(it -> classes.add(lower(it.group())));
             read(body, within.inner(selectorsOf(head, within.selectors), true, false));
           }
         });
     for (String written : declared.isEmpty() ? List.<String>of() : within.selectors) {
       cost.step();
-      CssSelector.of(written)
+      SelectorParser.parse(written)
           .ifPresent(it ->
               rules
                   .computeIfAbsent(it.part(), _ -> new HashMap<>())
@@ -215,8 +223,9 @@ final class StyleSheets {
       for (String each : own) {
         cost.step();
         // One that is cut is too long to be worked out anyway.
-        String one = each.substring(0, Math.min(each.length(), CssSelector.MAX_LENGTH + 1));
-        String around = parent.substring(0, Math.min(parent.length(), CssSelector.MAX_LENGTH + 1));
+        String one = each.substring(0, Math.min(each.length(), SelectorParser.MAX_LENGTH + 1));
+        String around =
+            parent.substring(0, Math.min(parent.length(), SelectorParser.MAX_LENGTH + 1));
         all.add(one.contains("&") ? one.replace("&", around) : around + " " + one);
       }
     }
@@ -251,7 +260,11 @@ final class StyleSheets {
   }
 
   private static Applies holds(String condition) {
-    Matcher width = WIDTH.matcher(condition);
+    Matcher width =
+        WIDTH.matcher(
+            condition
+                .replaceFirst("width *<=?", "max-width:")
+                .replaceFirst("width *>=?", "min-width:"));
     double pixels = width.matches() ? CssValues.pixels(width.group(2).strip(), 16) : Double.NaN;
     if (!Double.isNaN(pixels)) {
       boolean fits =

@@ -154,6 +154,10 @@ class HtmlReaderTest {
         "<p>" + open + "<p>x".repeat(40_000),
         "<p>a".repeat(1_000_000),
         "<!---->".repeat(2_000_000),
+        "<style>" + ".a,".repeat(400_000) + "b{top:0}</style>x",
+        "<p class='"
+            + IntStream.range(0, 200_000).mapToObj(it -> " " + it).collect(Collectors.joining())
+            + "'>x",
         "<table><tr>" + "<td rowspan=0 colspan=1000>".repeat(3_900) + "<tr><td>x".repeat(9),
         "<style>b:after{content:'" + "x".repeat(990) + "'}</style>" + "<b></b>".repeat(100_000),
         "<style>" + "a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p{".repeat(8) + "color:red</style>x");
@@ -247,6 +251,45 @@ class HtmlReaderTest {
     read(html);
 
     assertThat(THREADS.getCurrentThreadAllocatedBytes() - before).isLessThan(25L * html.length());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "x~*~*~*~*~*~*~*~*~*~*~*~*~#z",
+        "#z:is(x~*,x~*,x~*,x~*,x~*,x~*,x~*,x~*)",
+        "p:has(~*~*~*~x)"
+      })
+  void oneMatchOfOneSelectorIsCountedWhileItGoesOn(String selector) {
+    String html =
+        "<style>%s</style>%s<p id=z>Toll"
+            .formatted((selector + "{color:red}").repeat(300), "<p>".repeat(19_000));
+    var reserved = new AtomicLong();
+    long bytes = THREADS.getCurrentThreadAllocatedBytes();
+    long nanos = THREADS.getCurrentThreadCpuTime();
+
+    Throwable refusal = catchThrowable(() -> Bodies.read(reserved::set, HTML, html));
+
+    assertThat(refusal == null || refusal instanceof HttpProblem).isTrue();
+    assertThat(THREADS.getCurrentThreadAllocatedBytes() - bytes - reserved.get())
+        .isLessThan(8 << 20);
+    assertThat(Duration.ofNanos(THREADS.getCurrentThreadCpuTime() - nanos))
+        .isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void aLongSheetAndARuleForManySiblingsAreRead() {
+    String rules =
+        IntStream.range(0, 6_000)
+            .mapToObj(
+                ".a%d > li:not(.b):hover{margin:0 auto;background:#fff;font:12px Arial}"::formatted)
+            .collect(Collectors.joining());
+    String html =
+        "<style>h2 ~ p{color:#111}" + rules + "</style><h2>A</h2>" + "<p>x".repeat(20_000);
+    var bytes = new AtomicLong();
+
+    assertThat(Bodies.read(bytes::set, HTML, html).story().body().text()).hasSize(40_001);
+    assertThat(bytes).hasValueLessThan(128 << 20);
   }
 
   @Test

@@ -223,6 +223,10 @@ final class CostlyRequestsTest {
                 new String[] {"<sub>".repeat(500), "1"},
                 new String[] {"<q><s><ol><li>".repeat(120), "1<sup>2</sup>"},
                 new String[] {"", "<!---->"},
+                new String[] {
+                  "<style>" + ("p:is(" + "x~*,".repeat(100) + "x){top:0}").repeat(32) + "</style>",
+                  "<p>"
+                },
                 new String[] {"<table>", "<td rowspan=0 colspan=999>x<tr>"},
                 new String[] {
                   "<b class='" + "a ".repeat(5_000) + "'><style>.a{color:red}</style>", "<p>x"
