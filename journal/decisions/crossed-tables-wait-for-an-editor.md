@@ -30,9 +30,9 @@ The reviewer ran or estimated each on six cases: a deleted row with a new column
 | Wrong tables that were not refused | 0 |
 | Right tables that were refused | 1,964 |
 
-Each of the first three ways to cross was taken out in turn, before the oracle changed headings. The oracle then failed at seed 0 without rows, at seed 107 without columns, and at seed 1,466 without the bounding line breaks.
+A search of 55,000 seeds missed none of 38,559 wrong tables. Each of the first three ways to cross was taken out in turn, before the oracle changed headings. The oracle then failed at seed 0 without rows, at seed 107 without columns, and at seed 1,466 without the bounding line breaks.
 
-The prototype had no paragraphs beside its table. A digit at the last cell's end can land beyond a colleague's new line break, in a line with no tab, and so leave no step in its row. So the breaks that bound a table also cross with the paragraphs beyond them. We first looked at only one, and seed 23,058 of a longer search put the digit after two new paragraphs.
+The prototype had no paragraphs beside its table. A digit at the last cell's end can land beyond a colleague's new line break, in a line with no tab, and so leave no step in its row. So the breaks that bound a table also cross with the paragraphs beyond them. We first looked at only one, and seed 23,058 of a longer search put the digit after two new paragraphs. Any break between the two counts, or a later paragraph at the edge would hide the crossing.
 
 A tester then found that columns can change with no step on a tab. An editor swapped Votes and Seats by a paste while an offline reporter added a row, and 700 seats went out. So a step in the first row crosses every unaware step of the table,
 and a transaction that changes several rows crosses a new row, which covers a table whose first row is a title. The oracle had no such edit, and failed at seed 34 once it had. Seed 2,477 then showed that a colleague can add a row above the headings at the same time, so every row that was ever the first counts. The figures above include that edit.
@@ -63,6 +63,8 @@ Before it looked for any tab first, the story with none cost 830 to 900 ms.
 
 - An editor can check a wrong table. Her check of a card counts too, if it names both steps.
 - A cut and paste, or an archiving, leaves the history behind, so the copy counts as its writer's own.
+- A row that a paragraph has cut off from its table is judged as a table of its own. So a change of columns that it missed can go unrefused. Seed 55,287 was the first of the oracle to show that, with three writers and a later edit. It is [a known issue](../../docs/known-issues.md#merges-that-read-wrongly).
+  Judging nearby tables together would find it, but would stop every two people who work in neighbouring tables. We did not try that.
 - Words that land beyond more than 30 new paragraphs are not found.
 - A table of one column has no tabs, and counts as prose. A paragraph with a tab in it counts as a table.
 - The refusal is a 409 and never a 422, since the ledger keeps a 422 for good. The page adds the check to the version that the editor read, so later typing cannot starve her. It does not send by itself, so she can also release a robot's table without sending it.

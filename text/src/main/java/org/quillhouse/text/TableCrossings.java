@@ -34,8 +34,8 @@ import org.quillhouse.text.history.StampSearch;
 ///    - Both are in one row, which includes the line break before it.
 ///    - One is in a row that is or was the first, whose headings say what the other cells mean.
 ///    - One is on a tab, and the other is a column step or its transaction changes several rows.
-///    - One is on a line break that bounds the table, and the other is in a paragraph beyond that,
-///      unaware of every line break between them.
+///    - One is in a paragraph beside the table, and had seen none of the line breaks between the
+///      two. The other is on one of those.
 /// 4. A crossing is *settled* if the checks of one author name both steps.
 ///
 /// The search is bounded. A table that it cannot finish is reported with all its steps, and needs
@@ -45,6 +45,12 @@ public final class TableCrossings {
   private static final long WORK = 4_000_000;
 
   private static final int WORK_A_TOUCH = 12;
+
+  /// None can have seen one that follows it.
+  private static final Comparator<Action> IN_ORDER =
+      Comparator.<Action>comparingInt(it -> it.lamport)
+          .thenComparing(it -> it.log.author)
+          .thenComparingInt(it -> it.last);
 
   /// Says that an editor has read what these steps did.
   public record Check(Author by, List<IdRange> steps) {}
@@ -259,12 +265,15 @@ public final class TableCrossings {
     for (int index = 0; index < paragraphs.size(); index++) {
       breaks.addAll(actionsOf(opened.get(index).opening, List.of()));
       for (Action words : actionsOf(paragraphs.get(index).inside, List.of())) {
-        if (--workLeft >= 0
-            && !breaks.isEmpty()
-            && !areSettled(words, breaks.getFirst())
-            && breaks.stream().noneMatch(it -> hadSeen(words, it) || hadSeen(it, words))) {
-          crossed.addAll(List.of(words, breaks.getFirst()));
-          shown.add(paragraphs.get(index));
+        // Words that were typed in sight of any of those breaks were meant for their side of it.
+        if (--workLeft < 0 || breaks.reversed().stream().anyMatch(it -> hadSeen(words, it))) {
+          continue;
+        }
+        for (Action lineBreak : breaks) {
+          if (!areSettled(words, lineBreak) && !hadSeen(lineBreak, words)) {
+            crossed.addAll(List.of(words, lineBreak));
+            shown.add(paragraphs.get(index));
+          }
         }
       }
     }
@@ -313,7 +322,8 @@ public final class TableCrossings {
   }
 
   private boolean hadSeen(Action action, Action other) {
-    return areChained(action, other) || isShownBySearch(action, other);
+    return IN_ORDER.compare(other, action) <= 0
+        && (areChained(action, other) || isShownBySearch(action, other));
   }
 
   /// Whether the two are known to be aware of each other in some order, with no search.
@@ -340,7 +350,6 @@ public final class TableCrossings {
     return actions;
   }
 
-  /// None can have seen one that follows it.
   private List<Action> inOrder(List<Touch> pivots, List<Touch> others) {
     Map<Long, Action> actions = new HashMap<>();
     int index = 0;
@@ -353,12 +362,7 @@ public final class TableCrossings {
       action.touches.add(touch);
       action.isPivot |= index++ < pivots.size();
     }
-    return actions.values().stream()
-        .sorted(
-            Comparator.<Action>comparingInt(it -> it.lamport)
-                .thenComparing(it -> it.log.author)
-                .thenComparingInt(it -> it.last))
-        .toList();
+    return actions.values().stream().sorted(IN_ORDER).toList();
   }
 
   private Set<Author> checkersOf(List<Touch> touches) {

@@ -127,6 +127,9 @@ class TableCrossingsTest {
 
       assertThat(ana.text()).containsAnyOf("7x", "z7");
       assertThat(refused(ana)).isNotEmpty();
+      int now = edge == 4 ? ana.text().indexOf('A') : edge;
+      ana.insert(new Author("dee", 1), now, edge == 4 ? "Later\n" : "\nLater", 20);
+      assertThat(refused(ana)).isNotEmpty();
     }
   }
 
