@@ -150,11 +150,14 @@ test("the desk erases a stored story that its user has lost", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   await ben.type("A lead.");
   await ben.says("Saved");
-  await ben.page.goto(`${cluster.node(1).url}/?view=laptop`);
+  const list = `${cluster.node(1).url}/?view=laptop`;
+  await ben.page.goto(list);
   await ben.page.getByText("A lead.").waitFor();
+  // Or this page's own look, if it came late, would erase the copy, and the next would ask nothing.
+  await ben.page.goto("about:blank");
 
   await restrict(ana, "All staff");
-  await Promise.all([ben.page.waitForResponse(`**/${story}/access`), ben.page.reload()]);
+  await Promise.all([ben.page.waitForResponse(`**/${story}/access`), ben.page.goto(list)]);
 
   await ben.page.locator(`.stories a[href*="${story}"]`).waitFor({ state: "detached" });
   expectRefusal(404);
