@@ -175,7 +175,8 @@ test("a card shows changes at both ends of a long sentence", async () => {
 
   await ana.press("F8");
 
-  const typed = () => ana.page.locator(".card blockquote ins").allTextContents();
+  const card = ana.page.getByRole("region", { name: "Cards to check" });
+  const typed = () => card.locator("blockquote ins").allTextContents();
   await expect.poll(async () => (await typed()).sort()).toEqual(["14", "15", "Then"]);
 });
 
