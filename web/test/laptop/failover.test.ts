@@ -120,6 +120,31 @@ test("a restored home that is busy, refuses a key and points elsewhere is left a
   expect(fixture.openCalls.find(({ node }) => node === tab.laptop.node)?.count(offer)).toBe(1);
 });
 
+test.each([
+  ["the desk is short of memory, and this story is waiting for its turn", true],
+  ["this node has no room in its memory for the story", false],
+])("a tab that is told each second that %s stays: %s", async (reason, stays) => {
+  const [live, refused, reopen] = [6, 9, 10];
+  const words = new TextEncoder().encode(reason);
+  const fixture = new LaptopFixture();
+  const tab = await fixture.tab(new Machine(undefined, "a1"));
+  const { story } = await tab.open("budget");
+  const home = fixture.last;
+  home.welcome();
+  home.say(live, 1, 0);
+  home.say(reopen, 1);
+  story.insert(0, "R");
+
+  let seconds = 0;
+  for (; seconds < 15 && tab.laptop.node === "a1"; seconds++) {
+    home.answerPing();
+    home.say(refused, 2, 1, words.length, ...words);
+    fixture.passWithHealthyOthers(1_000);
+  }
+
+  expect(seconds === 15).toBe(stays);
+});
+
 test("when a cut heals, only the first of a tab's dials goes on to a handshake", async () => {
   const fixture = new LaptopFixture();
   await fixture.tab(new Machine(undefined, "a1"));

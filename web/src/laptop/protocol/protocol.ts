@@ -27,6 +27,8 @@ export const Protocol = {
   /** No batch may decode to more than this. */
   MAX_BATCH_WEIGHT: 1 << 20,
   MAX_SUBSCRIPTIONS_PER_LAPTOP: 1024,
+  /** The reason of a retryable refusal that asks the laptop to stay, as it has a place in a queue. */
+  AWAITS_TURN: "the desk is short of memory, and this story is waiting for its turn",
   /** A node is never silent to a laptop for longer than this, unless it is only that one's standby. */
   HEARTBEAT_MILLIS: 2_000,
   /** How long a standby stands in after a laptop has insisted. */

@@ -403,7 +403,12 @@ final class Subscription implements NodeConnection.Stream {
       case Reply.Homes(_, var names) -> connection.onHomes(names);
       case Reply.Suspected _ -> throw new MalformedException("a reply that is meant for a watch");
       case Reply.Refused(_, boolean retryable, String reason) -> {
-        waitsBecause = retryable ? reason : null;
+        if (reason.equals(Protocol.AWAITS_TURN)) {
+          catchUpAtMillis = clock.nowMillis();
+          refusals = 0;
+        } else {
+          waitsBecause = retryable ? reason : null;
+        }
         onRefused(retryable, reason);
       }
       case Reply.Forked(_, long nonce, int step) ->

@@ -47,6 +47,11 @@ public final class Protocol {
   public static final int MAX_BATCH_WEIGHT = 1 << 20;
 
   public static final int MAX_SUBSCRIPTIONS_PER_LAPTOP = 1024;
+
+  /// The reason of a retryable refusal that asks the laptop to stay, as it has a place in a queue.
+  public static final String AWAITS_TURN =
+      "the desk is short of memory, and this story is waiting for its turn";
+
   public static final int MAX_PRESENCE_BYTES = 400;
 
   /// A node is never silent to a laptop for longer than this, unless it is only that one's standby.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -29,6 +30,8 @@ class MemoryTurnsTest {
   private static final String BIG = "The jury is out. ".repeat(40_000);
 
   private static final String SMALL = "The jury is out. ".repeat(12_000);
+  private static final String OVER_QUOTA =
+      "this user's open stories take too much of this node's memory";
   private static final int STEP_MILLIS = 100;
 
   /// No key waits for longer than this without its laptop's being given a reason.
@@ -55,10 +58,13 @@ class MemoryTurnsTest {
         typists.add(writer);
       }
     }
-    var watched = new ArrayList<OpenStory>();
+    var watched = new LinkedHashMap<OpenStory, Laptop>();
     for (int i = random.nextInt(3); i > 0; i--) {
       Laptop wall = desk.cluster.laptop("wall-" + i, desk.any(random), true);
-      typists.subList(0, 7).forEach(it -> wall.machine.open(it.story.id(), watched::add, _ -> {}));
+      typists
+          .subList(0, 7)
+          .forEach(
+              it -> wall.machine.open(it.story.id(), story -> watched.put(story, wall), _ -> {}));
     }
     desk.cluster.diskMillis = random.nextInt(2, 150);
     typists.forEach(it -> it.stepsBetweenKeys = random.nextInt(2, random.nextBoolean() ? 8 : 40));
@@ -70,7 +76,13 @@ class MemoryTurnsTest {
     }
     desk.typeFor(40_000);
     typists.forEach(it -> it.stepsBetweenKeys = Integer.MAX_VALUE);
-    desk.typeFor(15_000);
+    desk.typeFor(12_000);
+    watched.values().forEach(wall -> wall.lastRefusals.clear());
+    desk.typeFor(3_000);
+    // Seven big stories can be more than one user's share, and the last is then refused.
+    watched
+        .entrySet()
+        .removeIf(it -> OVER_QUOTA.equals(it.getValue().lastRefusals.get(it.getKey().id())));
 
     for (Typist typist : typists) {
       assertThat(typist.longestWaitMillis)
@@ -80,7 +92,7 @@ class MemoryTurnsTest {
           .as("%s heard nothing", typist)
           .isLessThan(SILENCE_MILLIS);
       assertThat(typist.story.unsaved()).as("%s's unsaved keys", typist).isZero();
-      assertThat(watched)
+      assertThat(watched.keySet())
           .filteredOn(it -> it.id().equals(typist.story.id()))
           .allMatch(it -> it.replica().length() == typist.story.replica().length(), "up to date");
     }

@@ -251,6 +251,7 @@ final class UncheckedCluster {
     final SimHost host;
     final List<String> refusals = new ArrayList<>();
     final List<String> delays = new ArrayList<>();
+    final Map<String, String> lastRefusals = new HashMap<>();
     final Set<String> savedStories = new HashSet<>();
 
     /// The nodes that have carried its stories, in order.
@@ -283,6 +284,7 @@ final class UncheckedCluster {
     @Override
     public void onRefused(String story, boolean retryable, String reason) {
       refusals.add(reason);
+      lastRefusals.put(story, reason);
     }
 
     @Override

@@ -3,12 +3,14 @@ package org.quillhouse.sync.node.copying;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.memory.Demand;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.memory.MemoryQueue;
+import org.quillhouse.sync.node.memory.Shortage;
 import org.quillhouse.sync.node.memory.StoryNeeds;
 import org.quillhouse.sync.protocol.ReplicationReply.Report;
 import org.quillhouse.sync.protocol.Vote;
@@ -20,7 +22,7 @@ public final class PeerDownloads {
   private final MemoryQueue memoryQueue;
   private final StoryNeeds needs;
   private final Supplier<Demand> demand;
-  private final Runnable onKeptOut;
+  private final Consumer<Shortage> onKeptOut;
   private final Clock clock;
   private final List<PeerDownload> downloads = new ArrayList<>(3);
   private boolean lacksRoom;
@@ -33,7 +35,7 @@ public final class PeerDownloads {
       MemoryQueue memoryQueue,
       StoryNeeds needs,
       Supplier<Demand> demand,
-      Runnable onKeptOut,
+      Consumer<Shortage> onKeptOut,
       Clock clock) {
     this.story = story;
     this.memoryQueue = memoryQueue;

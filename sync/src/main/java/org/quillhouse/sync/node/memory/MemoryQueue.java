@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.memory.Evictions.Claimant;
@@ -41,7 +42,7 @@ public final class MemoryQueue {
       HeapReservation reservation,
       BooleanSupplier isWanted,
       Supplier<Demand> demand,
-      Runnable onKeptOut,
+      Consumer<Shortage> onKeptOut,
       Runnable go) {}
 
   private record Waiting(Entry entry, Claimant claimant) {}
@@ -196,7 +197,10 @@ public final class MemoryQueue {
   private void keepOut(Waiting waiting) {
     entries.add(waiting.entry());
     if (waiting.claimant().isOverdue()) {
-      waiting.entry().onKeptOut().run();
+      boolean hasNoTurn =
+          waiting.entry().reservation().heapNeeded().isPresent()
+              || restsUntilMillis.containsKey(waiting.entry().story());
+      waiting.entry().onKeptOut().accept(hasNoTurn ? Shortage.NO_ROOM : Shortage.AWAITS_TURN);
     }
   }
 

@@ -16,6 +16,7 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.env.SharedReplies;
 import org.quillhouse.sync.node.memory.Demand;
 import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.memory.Shortage;
 import org.quillhouse.sync.node.pacing.AudienceCensus;
 import org.quillhouse.sync.node.pacing.CrowdNodes;
 import org.quillhouse.sync.node.pacing.FanOut;
@@ -133,8 +134,8 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   }
 
   /// Tells the laptops whose edits wait that the story is waiting for memory.
-  public void tellKeptOut() {
-    List.copyOf(laptops).forEach(Subscriber::onKeptOut);
+  public void tellKeptOut(Shortage shortage) {
+    List.copyOf(laptops).forEach(laptop -> laptop.onKeptOut(shortage));
   }
 
   public boolean hasCensus() {

@@ -11,6 +11,7 @@ import org.quillhouse.sync.node.access.LostList;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.memory.Demand;
+import org.quillhouse.sync.node.memory.Shortage;
 import org.quillhouse.sync.node.memory.StoryNeeds;
 import org.quillhouse.sync.node.memory.StorySubscription;
 import org.quillhouse.sync.node.pacing.OfferQueue;
@@ -21,6 +22,7 @@ import org.quillhouse.sync.node.saving.LaptopSender;
 import org.quillhouse.sync.node.saving.VerifiedSteps;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Presence;
+import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.ReplicationRequest;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
@@ -38,8 +40,7 @@ import org.quillhouse.text.history.Version;
 /// and all that it costs is charged to its user (R17). [Standbys] serves one that is a watch.
 public final class LaptopSubscriber extends Subscriber implements LaptopSender, StorySubscription {
   public static final String LIST_IS_OWED = "the story's access list has yet to come back";
-  private static final String WAITS_FOR_MEMORY =
-      "the desk is short of memory, and this story is waiting for its turn";
+  private static final String NO_ROOM = "this node has no room in its memory for the story";
 
   /// A download goes on only while there is this much room, which leaves some for live edits.
   private static final int DOWNLOAD_ROOM_BYTES = 8 << 20;
@@ -120,6 +121,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   private LostSteps lostSteps = LostSteps.NONE;
   private long stepsAtOpening;
   private boolean hasOffered;
+  private boolean awaitsTurn;
   private boolean hasReadOnWatch;
 
   /// Made at the first offer that is read, since most subscriptions never have one.
@@ -192,10 +194,17 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   /// The offers that wait are kept, so the first that is saved need not have come again.
   @Override
-  void tellKeptOut() {
+  void tellKeptOut(Shortage shortage) {
     if (hasOffered && role == Role.READER && isWaitingForStory()) {
-      super.refuse(true, WAITS_FOR_MEMORY);
+      awaitsTurn = shortage == Shortage.AWAITS_TURN;
+      super.refuse(true, awaitsTurn ? Protocol.AWAITS_TURN : NO_ROOM);
     }
+  }
+
+  /// One that has been told to await its turn is not stuck, and should stay.
+  @Override
+  public long loadingMillis() {
+    return awaitsTurn ? 0 : super.loadingMillis();
   }
 
   @Override

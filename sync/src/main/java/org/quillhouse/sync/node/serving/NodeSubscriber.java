@@ -11,6 +11,7 @@ import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.memory.Demand;
+import org.quillhouse.sync.node.memory.Shortage;
 import org.quillhouse.sync.node.replica.CatchUp;
 import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.replica.SenderChecksums;
@@ -123,7 +124,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   }
 
   @Override
-  void tellKeptOut() {
+  void tellKeptOut(Shortage shortage) {
     send(new Reply.Elsewhere(id()));
   }
 

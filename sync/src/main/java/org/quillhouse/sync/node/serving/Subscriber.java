@@ -12,6 +12,7 @@ import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.env.SubscriptionTable;
 import org.quillhouse.sync.node.memory.Demand;
+import org.quillhouse.sync.node.memory.Shortage;
 import org.quillhouse.sync.node.pacing.DelayWindow;
 import org.quillhouse.sync.node.pacing.FanOut;
 import org.quillhouse.sync.node.pacing.OfferQueue;
@@ -78,7 +79,7 @@ public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTa
         String id,
         BooleanSupplier isWanted,
         Supplier<Demand> demand,
-        Runnable onKeptOut,
+        Consumer<Shortage> onKeptOut,
         Consumer<ServedStory> user);
   }
 
@@ -114,7 +115,7 @@ public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTa
   abstract Demand demand();
 
   /// Tells the other end that its story is waiting for memory.
-  abstract void tellKeptOut();
+  abstract void tellKeptOut(Shortage shortage);
 
   /// Joins the story, and moves on from [State#LOADING].
   abstract void onLoaded(ServedStory story);
@@ -167,11 +168,11 @@ public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTa
   }
 
   /// The story is waiting for memory, here or on a home that it cannot do without.
-  void onKeptOut() {
+  void onKeptOut(Shortage shortage) {
     long now = context.clock().nowMillis();
     if (isOpen() && now - toldKeptOutAtMillis >= KEPT_OUT_MILLIS) {
       toldKeptOutAtMillis = now;
-      tellKeptOut();
+      tellKeptOut(shortage);
     }
   }
 
