@@ -10,4 +10,4 @@
 
 **What was not done.** Putting the key's id into the tag would have changed the laptops' storage, and left the receipts that they already have as doubtful as before. Keeping dropped keys would not have covered a key that was made after the backup.
 
-**Test.** `RestoreIsAMergeTest.receiptsOfAKeyThatTheBackupLacksDoNotBarASoundCopy`. The older test of a copy that does differ passes unchanged.
+**Test.** `RestoreIsAMergeTest.receiptsOfAKeyThatTheBackupLacksDoNotBarASoundCopy`. The older test of a copy that does differ passes unchanged. One browser test took a false receipt alone for a differing copy. It now demands that the receipt is shown, that the steps are fetched, and that none is saved.

@@ -13,4 +13,6 @@ We chose "no URL" over "no words, but holds and kills". An admin also revokes to
 
 **Cost.** A record from 0.4.0 knows only when it first had a URL. If its user was revoked after that, its pushes end at the upgrade, until a `customer set`.
 
+**What failed.** The first fix counted every stored revocation. A second tester showed that the upgrade then silently ended the pushes, kills included, of a customer whose token had once been replaced. So only a revocation by this release ends pushes (`RevocationsTest`).
+
 **Test.** `DeliveryTest.aRevokedCustomerIsPushedNothingUntilItIsSetAgain`.

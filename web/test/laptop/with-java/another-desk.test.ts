@@ -179,7 +179,7 @@ test.each([
   expect([story.text(), story.unsaved]).toEqual(["Offline. This is a rehearsal. Verdict: .", 9]);
 });
 
-/** With no receipt, the copy would only wait for Cleo. */
+/** A false receipt proves nothing, so the copy waits for Cleo. */
 test("receipts outlast a compaction and a reload, and are false for another story", async () => {
   const ana = await arrive("ana");
   for (let key = 0; key < 2_100; key++) {
@@ -191,9 +191,24 @@ test("receipts outlast a compaction and a reload, and are false for another stor
   idAtCluster = randomUUID();
   const line = new Line();
 
-  const { story } = await (await ana.machine.tab(line, { network: renaming(line) })).open(id);
+  const sent: Buffer[] = [];
+  const network: Network = (target, receiver) => {
+    const connection = renaming(line)(target, receiver);
+    return {
+      close: () => connection.close(),
+      send(message) {
+        sent.push(Buffer.from(message));
+        connection.send(message);
+      },
+    };
+  };
 
-  await until(() => expect(story.differsFromCluster).toBe(true));
-  expect([story.live, story.refusal?.retryable]).toEqual([false, false]);
+  const { story } = await (await ana.machine.tab(line, { network })).open(id);
+
+  await until(() => expect(story.refusal?.reason).toContain("awaits edits by cleo"));
+  const [SHOW_RECEIPTS, RETURN] = [10, 11];
+  expect(sent.some((it) => it[0] === SHOW_RECEIPTS && it.includes("cleo"))).toBe(true);
+  expect(sent.some((it) => it[0] === RETURN)).toBe(true);
+  expect([story.live, story.differsFromCluster]).toEqual([false, false]);
   expect(await savedText()).not.toContain("Verdict");
 });

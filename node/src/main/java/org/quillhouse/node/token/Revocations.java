@@ -13,8 +13,12 @@ public record Revocations(GossipMap orders) {
   private static final String REVOKED = "revoked/";
   private static final String ALL = "revoked-all";
 
+  /// Revocations from before 0.5.0 lack it. They ended no pushes, and were also how a customer's
+  /// token was replaced.
+  private static final String ENDS_PUSHES = "pushes";
+
   public static Map<String, GossipMap.Entry> order(String user, long epochSeconds) {
-    return Map.of(REVOKED + user, new GossipMap.Entry(epochSeconds, ""));
+    return Map.of(REVOKED + user, new GossipMap.Entry(epochSeconds, ENDS_PUSHES));
   }
 
   /// Voids every token, in place of revocations that may have been lost.
@@ -39,10 +43,12 @@ public record Revocations(GossipMap orders) {
     return revocation != null && issuedAtEpochSeconds <= revocation.epochSeconds();
   }
 
-  /// The last second in which a token of the user's that is now void was issued, or 0.
-  public long lastOf(String user) {
+  /// The second of the revocation that has ended a customer's pushes, or 0.
+  public long endOfPushesTo(String user) {
     GossipMap.Entry revocation = orders.get(REVOKED + user);
-    return revocation == null ? 0 : revocation.epochSeconds();
+    return revocation != null && revocation.value().equals(ENDS_PUSHES)
+        ? revocation.epochSeconds()
+        : 0;
   }
 
   public SortedMap<String, GossipMap.Entry> all() {

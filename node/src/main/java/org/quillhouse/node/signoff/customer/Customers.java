@@ -129,7 +129,7 @@ public final class Customers {
   public List<Tagged> all() throws InterruptedException, CoreBusyException {
     Records records = ledger.readFrom(statements);
     return records.byName.keySet().stream()
-        .map(name -> records.tagged(name, revocations.lastOf(name)))
+        .map(name -> records.tagged(name, revocations.endOfPushesTo(name)))
         .toList();
   }
 
@@ -137,7 +137,7 @@ public final class Customers {
   private SortedMap<String, Customer> inForce(Records records) {
     List<String> revoked =
         records.byName.keySet().stream()
-            .filter(name -> records.isRevoked(name, revocations.lastOf(name)))
+            .filter(name -> records.isRevoked(name, revocations.endOfPushesTo(name)))
             .toList();
     if (revoked.isEmpty()) {
       return records.byName;
@@ -297,7 +297,7 @@ public final class Customers {
         ledger.change(it -> {
           Customer was = it.byName.getOrDefault(name, first);
           Customer next = was.changedTo(terms, hasNewSecret ? secret : was.secret(), present, end);
-          long revokedAt = revocations.lastOf(name);
+          long revokedAt = revocations.endOfPushesTo(name);
           if (it.byName.containsKey(name)) {
             String tag = it.tagged(name, revokedAt).tag();
             if (!conditions.callsForWrite("this customer's record", tag, true, !next.equals(was))) {
@@ -307,7 +307,7 @@ public final class Customers {
           }
           return Optional.of(Entry.of(next, revokedAt + 1));
         });
-    return after.tagged(name, revocations.lastOf(name));
+    return after.tagged(name, revocations.endOfPushesTo(name));
   }
 
   /// Dates the end of the purchases that [#set] has replaced, since no node goes by them any more.
