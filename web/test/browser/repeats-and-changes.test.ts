@@ -258,16 +258,20 @@ test("a whole story with too many writers to record its version is known by its 
   const url = `${cluster.node(0).url}/api/stories/${story}/text`;
   let tag: Record<string, string> = {};
   let body = "Smith has won the seat.";
-  // Each write has an author of its own.
-  for (let line = 0; line < 130; line++) {
+  const writers = Array.from({ length: 16 }, (_, index) => `${"w".repeat(120)}${index}`);
+  for (const [line, token] of cluster.tokens(writers, "--role", "reporter").entries()) {
     body += `\nWard ${line} has declared.`;
-    const headers = { Authorization: `Bearer ${tokenOf("cleo")}`, "Content-Type": "text/plain" };
+    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "text/plain" };
     const answer = await fetch(url, { method: "PUT", headers: { ...headers, ...tag }, body });
     tag = { "If-Match": String(answer.headers.get("ETag")) };
   }
   const ana = await arrive("ana");
   await ana.button("Wire").click();
   await sendWhole(ana);
+  const listing = await fetch(url.replace(/text$/, "sign-offs"), {
+    headers: { Authorization: `Bearer ${tokenOf("ana")}` },
+  });
+  expect((await listing.json()).signOffs[0].words.version).toMatch(/^sha256:/);
   expect(await lastOf("release")).toMatchObject({ text: body });
   await addLine(ana, "He spoke at nine.");
 
