@@ -114,6 +114,14 @@ class NinjsReaderTest {
   }
 
   @Test
+  void anUnknownMemberOfABodyIsNamedAndTheBodyIsStillRead() {
+    NinjsReader.Read read = read(json("{'bodies':[{'x':1,'value':'Whole'}]}"));
+
+    assertThat(read.story().body().text()).isEqualTo("Whole");
+    assertThat(read.dropped()).containsExactly("a body's x");
+  }
+
+  @Test
   void anItemWithAnyValueInAnyPlaceIsReadOrGets400() {
     List<String> values =
         List.of(
