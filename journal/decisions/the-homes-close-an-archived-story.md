@@ -19,10 +19,13 @@ These were compared by reasoning, and only those in bold were built.
 | Refuse access records as edits are | A node obeys a record before it is saved (R20), so one cannot be dropped. |
 | **Finish the list's ledger with the order** | A late first list would otherwise govern the sign-offs of a successor that has none. |
 
-## What is left
+## A home that is refilling
 
-A tester's seed saved a late edit in the old story. One home was down, and another had lost its disk, so it had to take all that the third had. Nobody was told that the edit was saved, though an admin's laptop could have been.
-We left that, and the oracle excuses it. A home that waited for its second source might never come into sync after a power cut (R18).
+A tester's seed saved a late edit in the old story. One home was down, and another had lost its disk, so it took all that the third had.
+We first had the oracle excuse that. A second reader found that the excuse also covered a home which had heard both sources, so we took it out and changed the rule: such a home puts a late step off until its second source has reported, which it needs anyway.
+The stricter oracle then found that an empty disk gave an old write 10 s of its own, so a home that is copying goes by the date alone.
+
+A home that its witnesses have cleared after a power cut cannot wait, since it needs only one source (R18). It may have voted for the step, so it takes it. That edit is then in the old story, and no script or ordinary laptop is told that it is saved.
 
 ## The prices
 

@@ -87,7 +87,6 @@ final class DenseWrites {
   private final List<Author> keys = new ArrayList<>();
   private @Nullable Author lastWriter;
   private int authors;
-  private boolean hasNewDisk;
   private boolean isArchived;
 
   DenseWrites(World world) {
@@ -118,12 +117,7 @@ final class DenseWrites {
   }
 
   void play() {
-    world.afterDiskWrite =
-        server ->
-            late.onWritten(
-                server.name(),
-                server.durableState(),
-                losses.hasLostAny(server) || !server.neverComplete.isEmpty());
+    world.afterDiskWrite = server -> late.onWritten(server.name(), server.durableState());
     world.oracle.afterPublishing(this::onPublished);
     cluster.found(true, SimMachines.PLAIN);
     pass(1_500);
@@ -225,19 +219,19 @@ final class DenseWrites {
     }
   }
 
-  /// A home that gets the opening late gives the write time of its own, and so does an empty disk.
+  /// A home that gets the opening late gives the write time of its own.
   private void closeWhenOverdue(Author write, int opening) {
     after(
         OVERDUE_MILLIS / 2,
         () -> {
           if (homes().stream().allMatch(it -> stepsOn(it, write) > opening)) {
-            after(OVERDUE_MILLIS / 2, () -> closeUnlessADiskIsNew(write, opening));
+            after(OVERDUE_MILLIS / 2, () -> closeIfLatest(write, opening));
           }
         });
   }
 
-  private void closeUnlessADiskIsNew(Author write, int opening) {
-    if (!hasNewDisk && late.endOf(write) == opening + STEPS_A_WRITE) {
+  private void closeIfLatest(Author write, int opening) {
+    if (late.endOf(write) == opening + STEPS_A_WRITE) {
       late.close(write, "30 s");
     }
   }
@@ -266,7 +260,7 @@ final class DenseWrites {
 
   private void onOvertaken(Author put, Author key) {
     if (puts.getOrDefault(put, new History()).count(key) == 0) {
-      late.close(put, LateStepOracle.AFTER_A_KEY);
+      late.close(put, "a key");
     }
   }
 
@@ -326,7 +320,6 @@ final class DenseWrites {
 
   private void wipe(SimServer server) {
     if (losses.claim(server)) {
-      hasNewDisk = true;
       DurableState backup = backups.remove(server);
       if (backup == null) {
         losses.wipe(server);
@@ -340,7 +333,6 @@ final class DenseWrites {
   private void move(SimServer leaving) {
     for (Member member : cluster.servingIn(leaving.member.rack())) {
       if (!member.equals(leaving.member)) {
-        hasNewDisk = true;
         cluster.assign(cluster.shards.of(STORY), member);
       }
     }

@@ -330,6 +330,32 @@ class LateWriteTest {
     assertNoAlarm();
   }
 
+  @Test
+  void anEmptyHomeTakesNoLateKeyWhileTheThirdIsDown() {
+    Server unaware = cluster.servers.getLast();
+    OpenStory desk = ben.open("roll");
+    desk.insert(0, "Dead: 1");
+    cluster.pass(2_000);
+    cluster.loneNodesTakeEdits = true;
+    Runnable mend = cluster.cutOff(unaware);
+    desk.insert(7, "3");
+    cluster.pass(500);
+    ben.machine.offline();
+
+    var order = new OneArchiving("roll", "roll.1");
+    kill(cluster.servers.getFirst());
+    mend.run();
+    cluster.wipe(cluster.servers.get(1)).node.setArchived(order);
+    unaware.node.setArchived(order);
+    cluster.pass(2_000);
+    cluster.servers.get(1).node.read("roll", _ -> {});
+    cluster.pass(8_000);
+    cluster.restart(cluster.servers.getFirst()).node.setArchived(order);
+    cluster.pass(10_000);
+
+    assertThat(savedText()).isEqualTo("Dead: 1");
+  }
+
   /// An empty home's lacking a step shows nothing, since it may have voted for it.
   @Test
   void aRebuildKeepsTheLastKeysOfAnArchivedStory() {

@@ -147,12 +147,22 @@ public final class CopyRules {
     }
   }
 
+  /// Whether this home should put off a step that has come too late (R22, R23). It cannot come into
+  /// sync without a second source, and that one may show that the step was never saved.
+  public boolean putsOffLateSteps() {
+    return sync.isCopying()
+        && !story.shard().isCleared()
+        && !story.shard().isRecovering()
+        && sync.reportsOfSources().size() < 2;
+  }
+
   /// Whether a step that three votes have saved is on this disk or on that source's. Of two homes
   /// that have only rebooted, at most one is a snapshot. In a rebuild, any disk may lack anything.
   private boolean wouldHaveWhatThisHomeLacks(String source, Report report) {
     Shard shard = story.shard();
     return !shard.isRecovering()
-        && shard.slotOf(source) >= 0
+        // The home that a clean newcomer replaces was in every three that have voted.
+        && (shard.slotOf(source) >= 0 || shard.isCleanNewcomer())
         && (report.completeness() == Completeness.COMPLETE
             || (report.completeness() == Completeness.UNVERIFIED
                 && shard.completeness() == Completeness.UNVERIFIED));

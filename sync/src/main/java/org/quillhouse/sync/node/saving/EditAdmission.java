@@ -96,8 +96,9 @@ final class EditAdmission {
     if (!hears(sender, batch.edits())) {
       return;
     }
-    lateEdits.onOffered(batch.edits());
-    if (batch.isWhole() && isPlain(sender, batch, sendersChecksum)) {
+    if (!lateEdits.onOffered(batch.edits())
+        && batch.isWhole()
+        && isPlain(sender, batch, sendersChecksum)) {
       take(sender, batch);
     } else if (sender.isLaptop()) {
       admitAll(sender, batch.edits(), new SenderChecksums());
@@ -340,8 +341,12 @@ final class EditAdmission {
       return OfferOutcome.NOT_NOW;
     }
     // It may have been held since before an archiving.
-    lateEdits.onOffered(parts);
-    undecidedWrites.onOffered(sender, parts.getFirst());
+    boolean isLate = lateEdits.onOffered(parts);
+    isLate |= undecidedWrites.onOffered(sender, parts.getFirst());
+    if (isLate && !copyRules.refuses(author) && copyRules.putsOffLateSteps()) {
+      sender.refuse(true, "this home is still copying the story");
+      return OfferOutcome.NOT_NOW;
+    }
     if (equivocations.objectTo(sender, whole)) {
       return OfferOutcome.REFUSED;
     }

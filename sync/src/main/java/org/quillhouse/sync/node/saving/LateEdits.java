@@ -31,15 +31,20 @@ final class LateEdits {
     copyRules = followed.copyRules();
   }
 
+  /// Says whether any of them is too late.
+  ///
   /// @param edits are about to be admitted
-  void onOffered(List<Edit> edits) {
+  boolean onOffered(List<Edit> edits) {
     if (archivings != context.archivedStories()) {
       archivings = context.archivedStories();
       isArchived = archivings.test(story.id());
     }
-    if (isArchived && story.isHome()) {
-      edits.stream().filter(this::isLate).forEach(it -> copyRules.refuseIfNeverSaved(it.author()));
+    if (!isArchived || !story.isHome()) {
+      return false;
     }
+    List<Edit> late = edits.stream().filter(this::isLate).toList();
+    late.forEach(it -> copyRules.refuseIfNeverSaved(it.author()));
+    return !late.isEmpty();
   }
 
   /// A cancellation changes nothing, and a change of the list is decided in its ledger (R20).

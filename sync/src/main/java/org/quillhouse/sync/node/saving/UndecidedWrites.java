@@ -35,6 +35,7 @@ import org.quillhouse.text.history.SectionSteps;
 /// It costs a keystroke two comparisons. For the node's thread.
 final class UndecidedWrites {
   /// An opening that arrives gets this long whatever its date, since that is by another's clock.
+  /// What a home is copying may be of any age.
   private static final int LEAST_MILLIS = 10_000;
 
   private static final class Write {
@@ -84,7 +85,7 @@ final class UndecidedWrites {
   /// @param last ends what the replica has just been given
   void onApplied(Edit last) {
     if (PutField.isOpening(last)) {
-      follow(last, LEAST_MILLIS);
+      follow(last, sync.isCopying() ? 0 : LEAST_MILLIS);
     }
   }
 
@@ -96,11 +97,13 @@ final class UndecidedWrites {
     }
   }
 
+  /// Says whether it is a write that is too late.
+  ///
   /// @param first begins a transaction that is about to be admitted
-  void onOffered(EditSender sender, Edit first) {
+  boolean onOffered(EditSender sender, Edit first) {
     Write write = PutField.beginsWrite(first) ? writes.get(first.author()) : null;
     if (write == null || write.decidingStep != first.number()) {
-      return;
+      return false;
     }
     // Another home has voted for what it offers, so a cancellation means a dispute. That is needed
     // only for a key that can have been saved without that home.
@@ -109,9 +112,11 @@ final class UndecidedWrites {
             || isOvertaken(
                 write, sender.isFromStorer() ? AuthorProgress::bound : AuthorProgress::applied))) {
       cancel(write);
+      return true;
     } else if (sender.isFromStorer()) {
       write.holder = sender;
     }
+    return false;
   }
 
   /// The cancellation reaches the disk with the pledge.

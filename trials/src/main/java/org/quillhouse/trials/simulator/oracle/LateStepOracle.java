@@ -16,8 +16,6 @@ import org.quillhouse.trials.simulator.world.Violation;
 /// Judges edits that can come too late: after a key, after 30 s, or after an archiving (R22, R23).
 /// It goes only by the disks. **An edit that two disks had not had by then is never published.**
 public final class LateStepOracle {
-  public static final String AFTER_A_KEY = "a key";
-
   private static final class Watched {
     final Edit last;
     final Set<String> everOn = new HashSet<>();
@@ -44,15 +42,11 @@ public final class LateStepOracle {
     watched.put(last.author(), new Watched(last));
   }
 
-  /// @param isRefilling whether it replaces a lost disk. Until it has heard both other homes, it
-  ///   must take what one of them has (R22), and only a cancellation on the third keeps that out.
-  public void onWritten(String node, DurableState disk, boolean isRefilling) {
+  public void onWritten(String node, DurableState disk) {
     DiskContents contents = disk.contentsOf(DiskLayout.storyPrefix(story));
     watched.forEach((author, it) -> {
       if (contents.count(author) >= it.last.end()) {
-        if (it.everOn.add(node) && isRefilling && !AFTER_A_KEY.equals(it.tooLate)) {
-          it.tooLate = null;
-        }
+        it.everOn.add(node);
       }
     });
   }
