@@ -1,6 +1,9 @@
 package org.quillhouse.cli;
 
+import java.io.IOException;
+import java.time.Instant;
 import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.cli.common.CustomerNotes;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
@@ -33,6 +36,9 @@ final class RevokeCommand implements Runnable {
     }
     // The name is revoked even if it is in doubt: in an emergency that must not wait for an answer.
     Outcome outcome = revoke(dir.folder());
+    if (outcome.endsPushes()) {
+      note(outcome);
+    }
     doubtIfUnknown(dir.folder());
     System.out.println("Tokens issued to " + user + " up to " + outcome.revokedAt() + " are void.");
     if (outcome.endsPushes()) {
@@ -41,6 +47,17 @@ final class RevokeCommand implements Runnable {
     if (!outcome.unconfirmed().isEmpty()) {
       System.out.println(
           "Will hear of it when they are back: " + String.join(", ", outcome.unconfirmed()));
+    }
+  }
+
+  /// A restore voids every token, but would resume a customer's pushes.
+  private void note(Outcome outcome) {
+    long second = Instant.parse(outcome.revokedAt()).getEpochSecond();
+    try {
+      new CustomerNotes(dir.folder().path())
+          .save(new CustomerNotes.Revoked(Instant.now(), user, second));
+    } catch (IOException e) {
+      System.err.println("It is revoked, but no restore of an earlier backup will repeat it: " + e);
     }
   }
 

@@ -5,9 +5,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -20,7 +22,9 @@ import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.config.KeyRing;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.signoff.customer.Customer;
+import org.quillhouse.node.token.Revocations;
 import org.quillhouse.sync.node.env.ReceiptKey;
 
 /// The clusters that a restored one carries on: the one that made the backup, those that the
@@ -106,6 +110,15 @@ final class EarlierClusters {
   /// The records that those clusters have set since the backup, earliest first.
   List<Customer> laterCustomers() throws IOException {
     return CustomerNotes.setSince(began, realFolders());
+  }
+
+  /// The orders by which those clusters have since ended customers' pushes.
+  Map<String, GossipMap.Entry> laterRevocations() throws IOException {
+    var orders = new HashMap<String, GossipMap.Entry>();
+    for (CustomerNotes.Revoked revoked : CustomerNotes.revokedSince(began, realFolders())) {
+      orders.putAll(Revocations.order(revoked.name(), revoked.epochSeconds()));
+    }
+    return orders;
   }
 
   void copyLaterCustomersTo(ClusterFolder restored) throws IOException {

@@ -165,7 +165,7 @@ public final class RestoreCommand implements Runnable {
           }
           secret = secret.keepingCustomersOf(earlier.ringOfOrigin());
         }
-        wire.repeatCustomers(earlier.laterCustomers());
+        wire.repeatCustomers(earlier.laterCustomers(), found.orders());
       } catch (IOException | RuntimeException e) {
         for (ClusterFile.Entry node : startable) {
           DurableFiles.move(hidden(node), Path.of(node.config()));
@@ -202,6 +202,7 @@ public final class RestoreCommand implements Runnable {
       orders.putAll(purges);
       // A revoked customer's pushes stay ended, whether or not any token is kept.
       orders.putAll(Revocations.among(found.orders()));
+      earlier.laterRevocations().forEach((key, it) -> orders.merge(key, it, GossipMap::later));
       orders.putAll(wire.orders());
       found.moment().ifPresent(it -> orders.putAll(WireLoss.backedUpAt(it.began())));
       if (earlier.lacksFolder()) {

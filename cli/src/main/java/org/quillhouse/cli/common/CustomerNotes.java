@@ -21,9 +21,15 @@ import org.quillhouse.node.signoff.item.SignedText;
 import tools.jackson.core.JacksonException;
 
 /// The folder `customers` in an operator's folder, by which `customer set` outlives its cluster. It
-/// has each customer's record as that command last left it.
+/// has each customer's record as that command last left it, and the last revocation that ended its
+/// pushes.
 public record CustomerNotes(Path clusterFolder) {
   private static final String SUFFIX = ".json";
+  private static final String REVOKED_SUFFIX = ".revoked";
+
+  /// @param at by the operator's clock, as a record's note is
+  /// @param epochSeconds as the cluster ordered it
+  public record Revoked(Instant at, String name, long epochSeconds) {}
 
   private record Note(Instant at, Customer customer) {
     String name() {
@@ -54,10 +60,34 @@ public record CustomerNotes(Path clusterFolder) {
     write(new Note(now, customer.withPastEndedAt(now)));
   }
 
+  public void save(Revoked revoked) throws IOException {
+    DurableFiles.createPrivateFolder(folder());
+    DurableFiles.writeSecret(fileOf(revoked.name, REVOKED_SUFFIX), Json.pretty(revoked));
+  }
+
+  /// The revocations since `time` that no later record has undone, earliest first.
+  public static List<Revoked> revokedSince(Instant time, List<Path> clusterFolders)
+      throws IOException {
+    List<Note> notes = since(time, clusterFolders);
+    var all = new ArrayList<Revoked>();
+    for (Path each : clusterFolders) {
+      all.addAll(new CustomerNotes(each).all(REVOKED_SUFFIX, Revoked.class));
+    }
+    return all.stream()
+        .filter(it -> !it.at.isBefore(time))
+        .filter(
+            it -> notes.stream().noneMatch(n -> n.name().equals(it.name) && n.at.isAfter(it.at)))
+        .sorted(Comparator.comparing(Revoked::at))
+        .toList();
+  }
+
   /// Keeps what a restore repeats, for a later restore of the same backup.
   public void copyFrom(Instant time, List<Path> clusterFolders) throws IOException {
     for (Note note : since(time, clusterFolders)) {
       write(note);
+    }
+    for (Revoked revoked : revokedSince(time, clusterFolders)) {
+      save(revoked);
     }
   }
 
@@ -80,7 +110,7 @@ public record CustomerNotes(Path clusterFolder) {
   private static List<Note> since(Instant time, List<Path> clusterFolders) throws IOException {
     var notes = new ArrayList<Note>();
     for (Path each : clusterFolders) {
-      notes.addAll(new CustomerNotes(each).all());
+      notes.addAll(new CustomerNotes(each).all(SUFFIX, Note.class));
     }
     return notes.stream()
         .filter(it -> !it.at.isBefore(time))
@@ -98,17 +128,18 @@ public record CustomerNotes(Path clusterFolder) {
     return folder().resolve(SignedText.sha256Of(name) + suffix);
   }
 
-  private List<Note> all() throws IOException {
+  private <T> List<T> all(String suffix, Class<T> type) throws IOException {
     if (Files.notExists(folder())) {
       return List.of();
     }
-    var notes = new ArrayList<Note>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder(), "*" + SUFFIX)) {
+    var notes = new ArrayList<T>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder(), "*" + suffix)) {
       for (Path file : files) {
         try {
-          notes.add(Json.MAPPER.readValue(Files.readAllBytes(file), Note.class));
+          notes.add(Json.MAPPER.readValue(Files.readAllBytes(file), type));
         } catch (JacksonException e) {
-          throw new IOException(file + " is damaged; delete it, and repeat its `customer set`", e);
+          throw new IOException(
+              file + " is damaged; delete it, and repeat its `customer set` or `revoke`", e);
         }
       }
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.quillhouse.node.backup.BackupEntry;
@@ -22,6 +23,7 @@ import org.quillhouse.node.signoff.customer.WireLoss;
 import org.quillhouse.node.signoff.feed.FeedLanes;
 import org.quillhouse.node.signoff.feed.RestoredLedgers;
 import org.quillhouse.node.signoff.item.SignOffRecord;
+import org.quillhouse.node.token.Revocations;
 import org.quillhouse.sync.node.Backups;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,7 @@ public final class WireInBackup {
   private final Map<String, GossipMap.Entry> orders = new HashMap<>();
   private final Set<String> unreadable = new HashSet<>();
 
+  private ToLongFunction<String> revokedAt = _ -> 0;
   private List<Customer> laterCustomers = List.of();
 
   public WireInBackup(Instant now) {
@@ -56,7 +59,10 @@ public final class WireInBackup {
   }
 
   /// Has these records set after the backup's own.
-  public void repeatCustomers(List<Customer> later) {
+  ///
+  /// @param ownOrders the backup's
+  public void repeatCustomers(List<Customer> later, Map<String, GossipMap.Entry> ownOrders) {
+    revokedAt = user -> Revocations.endOfPushesTo(user, ownOrders::get);
     laterCustomers = later;
   }
 
@@ -91,7 +97,8 @@ public final class WireInBackup {
         Backups.signOffsIn(batches).stream().map(it -> it.statement()).toList();
     batches.addAll(
         Backups.batchesOf(
-            Customers.statementsToSet(laterCustomers, statements, random), random.nextLong()));
+            Customers.statementsToSet(laterCustomers, revokedAt, statements, random),
+            random.nextLong()));
     laterCustomers = List.of();
     return new BackupEntry(entry.story(), batches, entry.time());
   }

@@ -92,6 +92,34 @@ final class ConfirmTest {
   }
 
   @Test
+  void aRestoreEndsAndResumesPushesAsTheOperatorLastDid() {
+    Path backup = dir.resolve("desk.backup");
+    try (var old = small().start();
+        var fresh = small().init()) {
+      for (String name : List.of("back", "gone")) {
+        ApiUser.command(old, "token", "--user", name, "--role", "wire");
+        ApiUser.command(old, "customer", "set", name, "--push", "http://127.0.0.1:9/");
+      }
+      ApiUser.command(old, "revoke", "back");
+      ApiUser.command(old, "backup", backup.toString());
+      ApiUser.command(old, "customer", "set", "back", "--push", "http://127.0.0.1:9/");
+      ApiUser.command(old, "revoke", "gone");
+      old.kill(old.nodes());
+
+      fresh.restore(backup).orThrow();
+      fresh.nodes().forEach(fresh::start);
+      fresh.awaitReady();
+
+      assertThat(ApiUser.command(fresh, "customer", "list").lines())
+          .hasSize(2)
+          .filteredOn(it -> it.contains("\"revoked\":true"))
+          .singleElement()
+          .asString()
+          .contains("gone");
+    }
+  }
+
+  @Test
   void onlyWhatWasShownIsPutInForceAndDroppingAllFiltersNeedsAll() {
     Path backup = dir.resolve("desk.backup");
     try (var fresh = small().init()) {

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
@@ -106,12 +107,18 @@ public final class Customers {
   }
 
   /// What to add to a backup's `statements` of [#STORED_AS], so that it has these records too.
+  ///
+  /// @param revokedAt the second of each one's revocation in the backup, or 0. Its record undoes
+  ///   that.
   public static List<String> statementsToSet(
-      List<Customer> later, List<String> statements, RandomGenerator random) {
+      List<Customer> later,
+      ToLongFunction<String> revokedAt,
+      List<String> statements,
+      RandomGenerator random) {
     var all = new ArrayList<>(statements);
     for (Customer customer : later) {
       var known = new Ledger(all);
-      String value = Entry.of(customer, null);
+      String value = Entry.of(customer, revokedAt.applyAsLong(customer.terms().name()) + 1);
       all.addAll(
           known.statementsToAdd(
               SettingEntries.next(known, Rebuilds.NONE, value), random.nextLong()));
