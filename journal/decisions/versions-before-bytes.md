@@ -33,6 +33,19 @@ Each figure is one run of an independent tester's script, on real processes.
 | One missed key in each of 8, on 2 Mbit/s, s | over 180 | 7 |
 | A home returns with first lines of stories of 26 million characters | both others end | all keep running |
 
+## What it costs
+
+**A catch-up of many short stories is about twice as slow as in 0.4.0, and we have not found why.** This is `bench catch-up --scale 0.2 --plaintext`, in alternating runs on four cores of a busy machine.
+The newer builds also have the other fixes of that day, so the cause may lie elsewhere. It was there by 544ab439. A build of 0.4.0 without its start-up cache was nearly as fast as with it.
+
+| Case | 0.4.0, six runs | Afterwards, six runs |
+| --- | --- | --- |
+| Caught up after a restart, s | 1.2 to 2.0 | 2.3 to 3.9 |
+| Caught up with an empty disk, s | 1.3 to 2.0 | 1.8 to 4.0 |
+| Stories loaded with an empty disk | 6 to 12 | 8 once, else 318 to 582 |
+
+The next step is to time 55a018d3, which is the commit before this change.
+
 ## What failed
 
 What has come is kept for each source. At first whichever source answered first after a break got the turn, and began from nothing. Two stories of 2 MB had not arrived after twenty breaks. The source that had got further now has 1.5 s to go on.
