@@ -10,6 +10,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A caret has a side of a colleague's suggested words](decisions/a-caret-has-a-side.md)
 - [A check is of one wording](decisions/a-check-is-of-one-wording.md)
 - [A click in the text moves no text](decisions/a-click-moves-no-text.md)
+- [A clipboard is a rectangle](decisions/a-clipboard-is-a-rectangle.md)
 - [A key as one batch, and what is left of its cost](decisions/a-key-as-one-batch.md)
 - [What a key costs between the homes](decisions/a-key-between-homes.md)
 - [A key cancels a PUT that it overtakes](decisions/a-key-cancels-a-put.md)
@@ -17,9 +18,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A connection that has ended excuses nothing](decisions/a-kill-traced.md)
 - [A customer's known place always wins](decisions/a-known-place-always-wins.md)
 - [A press takes the letter that its user saw](decisions/a-press-takes-what-was-seen.md)
+- [A request's cost is measured, and users take turns on the threads that pay it](decisions/a-requests-cost-is-measured.md)
 - [A restore is a merge](decisions/a-restore-is-a-merge.md)
 - [A restore never guesses a verdict](decisions/a-restore-never-guesses-a-verdict.md)
 - [A ring of keys, in the file that every node already needs](decisions/a-ring-of-keys.md)
+- [A robot keeps its author](decisions/a-robot-keeps-its-author.md)
 - [A clone's step is remade once](decisions/a-step-is-remade-once.md)
 - [A suggestion is one thread, with wordings of several parts](decisions/a-suggestion-has-wordings.md)
 - [A folder that has never been used founds a cluster only for a week](decisions/a-week-to-found.md)
@@ -43,6 +46,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A busy node batches, and what a core holds](decisions/busy-batching.md)
 - [Cards on changes](decisions/cards.md)
 - [A home catches up by bytes, and three equal digests stand for three votes](decisions/catching-up-by-bytes.md)
+- [Lasting work is a chore](decisions/chores.md)
 - [A laptop that is cloned with its memory](decisions/cloned-laptops.md)
 - [The collector](decisions/collector.md)
 - [A comment follows ids, never words](decisions/comments-follow-ids.md)
@@ -50,8 +54,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [What the compiler costs](decisions/compiling.md)
 - [Copied data folders](decisions/copied-folders.md)
 - [A clone copies its steps one for one](decisions/copied-steps.md)
+- [Finding a copy that lacks a colleague's change](decisions/copies-that-lack-a-change.md)
 - [Cost follows characters and pieces, not steps](decisions/cost.md)
 - [A refill is covered after its first round](decisions/covered-refills.md)
+- [Two Keeps that cross](decisions/crossed-keeps.md)
+- [A table in which edits crossed waits for an editor](decisions/crossed-tables-wait-for-an-editor.md)
 - [A crowd gets as many nodes as it needs](decisions/crowd-nodes.md)
 - [A node that is cut off must not trap people](decisions/cut-off-nodes.md)
 - [Keeping the text in order](decisions/data-structure.md)
@@ -87,12 +94,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The bound on held edits](decisions/held-edits.md)
 - [Against Hocuspocus, and why we wrote our own CRDT](decisions/hocuspocus.md)
 - [Holes in the rules, and how they were closed](decisions/holes-in-the-rules.md)
+- [HTML is read as a browser shows it](decisions/html-as-a-browser-shows-it.md)
 - [Writing over HTTP](decisions/http-put.md)
 - [Imported stories die young](decisions/imports-die-young.md)
 - [After a blackout a node catches up first, and opens stories afterwards](decisions/in-sync-before-opening.md)
 - [The independent check, after the last fixes](decisions/independent-check.md)
 - [A story is kept offline by opening it and closing it](decisions/keep-offline.md)
 - [A key goes ahead of the news](decisions/keys-ahead-of-the-news.md)
+- [A change of keys is an order](decisions/keys-are-orders.md)
 - [The laptop's store, and when it leaves a node](decisions/laptop.md)
 - [Laptops' sockets have threads of their own, and a turn crosses to them once](decisions/laptops-sockets.md)
 - [A large transaction's turn on the core](decisions/large-transactions.md)
@@ -106,6 +115,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Lists that a restore has lost](decisions/lost-lists.md)
 - [A machine with many cores](decisions/many-cores.md)
 - [What a key costs on many nodes](decisions/many-nodes.md)
+- [Memory by turns](decisions/memory-by-turns.md)
 - [Keeping a node inside its heap](decisions/memory.md)
 - [Review after a merge, by words](decisions/merge-review.md)
 - [A browser merges backlogs in a worker, in typed arrays](decisions/merging-in-a-worker.md)
@@ -174,11 +184,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Takes](decisions/takes.md)
 - [A fixed beat](decisions/the-beat.md)
 - [The first page](decisions/the-first-page.md)
+- [The homes close an archived story](decisions/the-homes-close-an-archived-story.md)
 - [A manual in four folders](decisions/the-manual.md)
 - [The tail of a key's wait on a full node](decisions/the-tail.md)
 - [After a loss, the wire waits for an admin](decisions/the-wire-waits-for-an-admin.md)
 - [Threads](decisions/threads.md)
 - [The tie rule: own-first Fugue](decisions/tie-rule.md)
+- [Tombstones at the ends of cells](decisions/tombstones-at-the-ends-of-cells.md)
 - [A large edit is whole or not there](decisions/transactions.md)
 - [The browser's replica: a TypeScript twin of the Java](decisions/twin.md)
 - [Nodes and laptops have separate versions of the protocol](decisions/two-ranges-of-protocol.md)
@@ -186,13 +198,16 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Undo takes back only what is still as its user left it](decisions/undo-only-your-own.md)
 - [Undo takes back the last action, wherever it was](decisions/undo-order.md)
 - [Nobody reaches a successor until it is finished](decisions/unfinished-successors.md)
+- [Versions before bytes](decisions/versions-before-bytes.md)
 - [Which waits safety forces, and which it does not](decisions/waits-that-remain.md)
 - [Waking a thread is the cost](decisions/wake-ups.md)
 - [The sign-off compares the story with what came before](decisions/warnings-before-sending.md)
+- [How the dialog knows what a sign-off repeats](decisions/what-a-sign-off-repeats.md)
 - [Where a place ends](decisions/where-a-place-ends.md)
 - [Whose upload gives way](decisions/whose-upload-gives-way.md)
 - [The wire apart from the drafts](decisions/wire-apart.md)
 - [Witnesses end the stall after a reboot](decisions/witnesses.md)
+- [A script's write is decided from the disk](decisions/writes-are-decided-from-the-disk.md)
 - [The relay and the light laptops](decisions/yardsticks.md)
 
 ## Runs
@@ -224,6 +239,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The rules of 0.4.0, tried on real processes](runs/rules-tried-in-0.4.0.md)
 - [Ten desks and the full-size fault run, on the way to 0.4.0](runs/separate-machines-in-0.4.0.md)
 - [Questions for separate machines](runs/separate-machines.md)
+- [What testers found in 0.4.0, and in its fixes](runs/testers-of-0.5.0.md)
 - [The independent check, brought up to 0.4.0](runs/the-check-brought-up-to-0.4.0.md)
 - [The copier and two new rules, reviewed by somebody who wrote none of them](runs/the-copier-reviewed.md)
 - [Upgrading a used cluster, and first use](runs/upgrade-and-first-use.md)
@@ -245,6 +261,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A story that had changed since a restore withheld a lost grant](bugs/access/a-changed-story-withholds-a-grant.md)
 - [A colleague's laptop readmitted a removed user](bugs/access/a-colleagues-laptop-readmits-a-removed-user.md)
 - [A crash lost the audit's latest reads](bugs/access/a-crash-lost-the-latest-reads.md)
+- [A customer's cursor named restricted stories](bugs/access/a-cursor-named-restricted-stories.md)
 - [A demoted reader returned his grant](bugs/access/a-demoted-reader-returned-his-grant.md)
 - [A given-up change of a list narrowed a later one](bugs/access/a-given-up-list-narrows-a-later-one.md)
 - [A held-up grant undid a removal](bugs/access/a-held-up-grant-undid-a-removal.md)
@@ -259,21 +276,28 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A made-up list locked people out after a loss](bugs/access/a-made-up-list-after-a-loss.md)
 - [A made-up list locked everybody out](bugs/access/a-made-up-list-locked-everybody-out.md)
 - [A new member could not return a restricted story](bugs/access/a-new-member-could-not-return-a-story.md)
+- [A node that lacked the new key called new tokens forged](bugs/access/a-node-without-the-new-key-gave-401.md)
 - [A story that had been open for a while was not returned](bugs/access/a-once-opened-story-was-not-returned.md)
 - [An editor who could only read a story could not kill its live item](bugs/access/a-reading-editor-could-not-kill.md)
 - [A rebuild forgot a revocation](bugs/access/a-rebuild-forgot-a-revocation.md)
 - [A removal's margin was less than a clock's slew](bugs/access/a-removals-margin-was-too-small.md)
+- [A removed user could count a colleague's keys](bugs/access/a-removed-user-counted-keys.md)
 - [A removed user read later words](bugs/access/a-removed-user-read-later-words.md)
+- [A removed user read the successor](bugs/access/a-removed-user-read-the-successor.md)
 - [A removed user returned his grant, and read new words](bugs/access/a-removed-user-returned-his-grant.md)
 - [A removed user who returned first got back in](bugs/access/a-removed-user-who-returns-first.md)
 - [A removal that was repeated after a restore stored nothing](bugs/access/a-repeated-removal-stored-nothing.md)
 - [A reporter blocked a kill](bugs/access/a-reporter-blocked-a-kill.md)
+- [A reporter made an audit unreadable](bugs/access/a-reporter-made-an-audit-unreadable.md)
 - [A restore made a writer the manager](bugs/access/a-restore-made-a-writer-the-manager.md)
 - [A restore undid a member's promotion](bugs/access/a-restore-undoes-a-promotion.md)
 - [A reader can tell that a restricted id is taken (a limit)](bugs/access/a-restricted-id-can-be-told-to-be-taken.md)
 - [After a second restore, an outsider opened a story](bugs/access/a-second-restore-let-an-outsider-in.md)
+- [A silent node went on taking a dropped key](bugs/access/a-silent-node-kept-a-dropped-key.md)
 - [Without receipt keys, a late laptop undid an admin's list](bugs/access/a-stand-in-undoes-an-admins-list.md)
 - [An orderly stop lost the audit's latest reads](bugs/access/a-stop-lost-the-latest-reads.md)
+- [A successor forgot that its story had ever had a list](bugs/access/a-successor-forgot-that-its-story-had-a-list.md)
+- [An archived story waited for `confirm` for ever](bugs/access/an-archived-story-waited-for-confirm-for-ever.md)
 - [An expired token still heard edits](bugs/access/an-expired-token-still-heard-edits.md)
 - [An old list came back](bugs/access/an-old-list-came-back.md)
 - [`revoke` and `archive` succeeded while two homes were unaware](bugs/access/an-order-succeeded-with-a-quorum-unaware.md)
@@ -289,8 +313,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Saving the same list did not stop a grant that was on its way](bugs/access/saving-the-same-list-kept-its-tag.md)
 - [Signing out on an error page erased nothing](bugs/access/sign-out-on-an-error-page.md)
 - [Stopped clocks kept a list's lease alive](bugs/access/stopped-clocks-kept-a-lease.md)
+- [The audit fell minutes behind, and a lost disk lost it](bugs/access/the-audit-fell-minutes-behind.md)
 - [The audit lacked comments](bugs/access/the-audit-lacked-comments.md)
 - [After a switch of users, the next one became the last](bugs/access/the-next-user-became-the-last.md)
+- [A cut-off node answered a revoked token on three routes](bugs/access/three-routes-answered-without-news.md)
 - [Two reads of sign-offs were missing from the audit](bugs/access/two-reads-of-sign-offs-were-not-audited.md)
 - [Two ways in which words came back without their lost list](bugs/access/two-ways-past-a-lost-list.md)
 - [Without receipt keys, a new member returned nothing](bugs/access/without-keys-an-outsider-returns-nothing.md)
@@ -298,6 +324,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Clients
 
+- [A browser's catch-up started over each time its line broke](bugs/clients/a-browsers-catch-up-started-over.md)
 - [Inserting a Buffer stopped all saving](bugs/clients/a-buffer-stopped-all-saving.md)
 - [A catch-up started over each time its line broke](bugs/clients/a-catch-up-started-over.md)
 - [A copy was erased as its user got access again](bugs/clients/a-copy-was-erased-as-access-returned.md)
@@ -308,22 +335,28 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Anybody could prove a delete of lost words that they had never seen](bugs/clients/a-guess-proved-a-delete.md)
 - [After a restore, a hand-in that had been taken back stood again](bugs/clients/a-hand-in-came-back.md)
 - [A Java laptop did not remember that a cluster had been given its desk's id](bugs/clients/a-java-laptop-kept-a-clusters-first-desk.md)
+- [A Java laptop stood still after a merge ran out of memory](bugs/clients/a-laptop-stood-still-after-a-merge-ran-out-of-memory.md)
 - [A mending took a comment's passage away](bugs/clients/a-mending-took-a-comments-passage.md)
 - [A mending tore a corrected word apart](bugs/clients/a-mending-tore-words-apart.md)
 - [A reporter's note could destroy a colleague's lost words](bugs/clients/a-note-destroyed-lost-words.md)
+- [A page waited for its merge worker, and said "Saved"](bugs/clients/a-page-waited-for-its-merge-worker.md)
 - [A program's state was saved, and did nothing](bugs/clients/a-programs-state-did-nothing.md)
 - [A refused transaction turns 10⁶ into 106](bugs/clients/a-refused-transaction-lost-formatting.md)
 - [After a restore, a lost value came back over a colleague's correction](bugs/clients/a-remade-field-undid-a-correction.md)
+- [A reopened story counted and sent all its saved edits again](bugs/clients/a-reopened-story-sent-its-saved-edits-again.md)
 - [After a restore, a reply was shown to nobody](bugs/clients/a-reply-was-lost-with-its-comment.md)
 - [A reporter's shorter embargo was called saved](bugs/clients/a-reporters-shorter-embargo-was-called-saved.md)
 - [A restored clone saved its words twice](bugs/clients/a-restored-clone-saves-its-words-twice.md)
 - [A restored node without `desk.id` named a new desk](bugs/clients/a-restored-node-named-a-new-desk.md)
+- [A return stopped before a correction](bugs/clients/a-return-stopped-before-a-correction.md)
 - [An edit of many pieces was slow, because each described its author's own neighbours](bugs/clients/a-stamp-described-its-authors-own-pieces.md)
 - [A tab that stopped in the middle of a write kept the others from storing (partly open)](bugs/clients/a-stopped-tab-kept-others-from-storing.md)
 - [A browser's transaction was none if it began with a field or an annotation](bugs/clients/a-transaction-that-began-with-a-field-was-split.md)
 - [A watcher heard nothing once it was put back on a list](bugs/clients/a-watcher-heard-nothing-after-its-return.md)
 - [An edit waited for the disk behind a long request](bugs/clients/an-edit-waited-behind-a-long-request.md)
+- [An erased copy kept its slug, headline and opening words](bugs/clients/an-erased-copy-kept-its-summary.md)
 - [An open story list kept a denied story](bugs/clients/an-open-list-kept-a-denied-story.md)
+- [An unfinished word held back a backlog anywhere in the story](bugs/clients/an-unfinished-word-held-back-a-backlog.md)
 - [An unrelated desk at the same address was sent every story](bugs/clients/another-desk-was-sent-every-story.md)
 - [An unrelated desk was sent a story that was open, or had unsaved edits](bugs/clients/another-desk-was-sent-open-stories.md)
 - [After one failed read, another desk's copy kept a browser from storing a story](bugs/clients/another-desks-copy-stopped-a-browsers-storage.md)
@@ -339,6 +372,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A tab did not notice that its storage was emptied](bugs/clients/emptied-storage-went-unnoticed.md)
 - [Every laptop read all notes of recoveries whenever one arrived](bugs/clients/every-note-was-read-for-each-new-one.md)
 - [Firefox committed a write without the part that had failed](bugs/clients/firefox-committed-half-a-write.md)
+- [Firefox took up to 15 s to return after a silent outage](bugs/clients/firefox-was-slow-to-return-after-a-silent-outage.md)
 - [The TypeScript check for forks was quadratic](bugs/clients/fork-check-was-quadratic.md)
 - [The Java client called a lost list "edits by (access)"](bugs/clients/java-called-a-lost-list-edits.md)
 - [Three futures of the Java library never completed](bugs/clients/java-futures-never-completed.md)
@@ -378,9 +412,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A machine that was reverted with its memory went unnoticed](bugs/disks/a-machine-reverted-with-its-memory.md)
 - [A passing read error emptied two homes](bugs/disks/a-passing-read-error-emptied-two-homes.md)
 - [A power cut just after a node had returned stopped half the shards](bugs/disks/a-power-cut-after-a-node-returned.md)
+- [A purge on fullish disks stopped every node, at each start](bugs/disks/a-purge-filled-the-disks.md)
 - [After a reboot, late news of an old rollback voided a good mark](bugs/disks/a-reboot-let-old-news-void-a-mark.md)
 - [A reboot while another home is down waits, unless both witnesses answer (open)](bugs/disks/a-reboot-without-witnesses-waits.md)
 - [A refill went past a damaged story, and its shard waited for ever](bugs/disks/a-refill-went-past-damage.md)
+- [A restart while a home caught up left a story that it could never load](bugs/disks/a-restart-while-catching-up-left-a-story-unloadable.md)
 - [A restored snapshot gave old text](bugs/disks/a-restored-snapshot-gave-old-text.md)
 - [A returning node rejoined before it had handed over, and a power cut stopped the shard](bugs/disks/a-returning-node-rejoined-too-soon.md)
 - [A revert and a reboot fooled the witnesses](bugs/disks/a-revert-and-a-reboot-fooled-the-witnesses.md)
@@ -397,9 +433,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [`inspect` called every story damaged between a restore and the node's first start](bugs/disks/inspect-called-a-restored-story-damaged.md)
 - [Lists and `archive` took damage that still decoded](bugs/disks/lists-and-archive-skipped-the-digest.md)
 - [Machines took themselves for reverted, or for copies, when they were not](bugs/disks/machines-took-themselves-for-reverted.md)
+- [One flipped bit in the stamp kept a node down](bugs/disks/one-flipped-bit-kept-a-node-down.md)
 - [One loss took both a home and its witness](bugs/disks/one-loss-took-a-home-and-its-witness.md)
 - [A disk whose reads hung went unnoticed](bugs/disks/reads-that-hang-went-unnoticed.md)
 - [The check's suspensions missed the nodes' new clock](bugs/disks/the-checks-suspensions-missed-the-new-clock.md)
+- [The launcher missed most limits on a container's memory](bugs/disks/the-launcher-missed-a-containers-limit.md)
 - [Three damaged stores made an empty desk that called itself whole](bugs/disks/three-damaged-stores-made-an-empty-desk.md)
 - [Three nodes waited for an operator after a wipe and a reboot](bugs/disks/three-nodes-waited-after-a-wipe-and-a-reboot.md)
 - [Three readers of a disk skipped the story's digest](bugs/disks/three-readers-skipped-the-digest.md)
@@ -428,6 +466,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A card differed between screens](bugs/editor/a-card-differed-between-screens.md)
 - [A card missed the far end of a long sentence](bugs/editor/a-card-missed-the-far-end-of-a-long-sentence.md)
 - [A card named a suggestion's accepter as its writer](bugs/editor/a-card-named-the-accepter.md)
+- [A card offered a figure that its writer had corrected](bugs/editor/a-card-offered-a-superseded-figure.md)
 - [A caret went to a row that was added above it](bugs/editor/a-caret-went-to-a-row-added-above.md)
 - [A cell that was cut with its tab could not be pasted back](bugs/editor/a-cell-cut-with-its-tab-was-refused.md)
 - [A cell can join a row that is added at the same time](bugs/editor/a-cell-joins-a-row-that-is-added-at-once.md)
@@ -438,11 +477,15 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A click during a bulk merge replaced another figure](bugs/editor/a-click-in-a-bulk-merge-replaced-another-figure.md)
 - [A comment lost its moved sentence once an end had been replaced](bugs/editor/a-comment-lost-its-moved-sentence.md)
 - [A comment on one's own suggested words was lost](bugs/editor/a-comment-on-suggested-words-was-lost.md)
+- [A copy and a delete lost a correction](bugs/editor/a-copy-and-a-delete-lost-a-correction.md)
 - [A copy from History took the struck-out words too](bugs/editor/a-copy-from-history-took-struck-out-words.md)
+- [A take's correction sent sentences that had never gone out](bugs/editor/a-correction-sent-unsent-sentences.md)
+- [A correction took the story's new headline, and takes went out as flashes](bugs/editor/a-correction-took-the-storys-new-headline.md)
 - [A crash during a sign-out left the user's stories in the browser](bugs/editor/a-crash-left-a-signed-out-users-stories.md)
 - [A crash of the browser undid a sign-out, or a sign-in](bugs/editor/a-crash-undid-a-sign-out.md)
 - [A crossed reply mixed two figures](bugs/editor/a-crossed-reply-mixed-two-figures.md)
 - [How far a review read depended on how deletes had arrived](bugs/editor/a-crowded-reading-depended-on-arrival.md)
+- [A cut or a paste beside a colleague lost its styles](bugs/editor/a-cut-beside-a-colleague-lost-its-styles.md)
 - [A cut sentence lost its suggested word](bugs/editor/a-cut-sentence-lost-its-suggested-word.md)
 - [A deleted figure takes its comment along](bugs/editor/a-deleted-figure-takes-its-comment-along.md)
 - [A denied story said "You can write in it"](bugs/editor/a-denied-story-invited-writing.md)
@@ -461,14 +504,17 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A cloned Java laptop's merged sentence was not marked](bugs/editor/a-java-clones-sentence-was-not-marked.md)
 - [A key whose row had been moved away had no card](bugs/editor/a-key-after-a-move-had-no-card.md)
 - [A key went into the next row after its own was deleted](bugs/editor/a-key-followed-a-deleted-row.md)
+- [One more key, and a click went to a colleague's paragraph](bugs/editor/a-key-forgot-what-had-just-moved.md)
 - [A kill that was left in doubt for five minutes could not be sent from its dialog](bugs/editor/a-kill-in-doubt-was-refused-for-ever.md)
 - [A passage that was retyped long after its cut lost a correction without a mark](bugs/editor/a-late-retyping-had-no-mark.md)
 - [One of a link's two addresses was dropped with no card](bugs/editor/a-links-second-address-had-no-card.md)
+- [The card of a long sentence did not show the change](bugs/editor/a-long-sentences-card-hid-its-change.md)
 - [A lost list was called "words by (access)"](bugs/editor/a-lost-list-was-called-words.md)
 - [A misspelt own name locked everybody out](bugs/editor/a-misspelt-own-name-locked-a-story.md)
 - [A row that was added during a change of columns had no card](bugs/editor/a-new-row-missed-a-new-column.md)
 - [After a change of time zone, passing through the embargo's field moved the embargo](bugs/editor/a-new-time-zone-moved-the-embargo.md)
 - [A paste joined a shifted figure, or an icon's name](bugs/editor/a-paste-joined-a-shifted-figure.md)
+- [A paste kept words that the page hid, and symbols as letters](bugs/editor/a-paste-kept-words-that-the-page-hid.md)
 - [A paste with a link joined two lines' figures](bugs/editor/a-paste-with-a-link-joined-figures.md)
 - [A pasted picture vanished, and its caption became body text](bugs/editor/a-pasted-caption-became-body-text.md)
 - [A pasted cell could run into a figure](bugs/editor/a-pasted-cell-runs-into-a-figure.md)
@@ -476,16 +522,21 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A paragraph that was pasted above a table joined its first cell](bugs/editor/a-pasted-paragraph-joined-a-first-cell.md)
 - [A picture in a pasted table shifted its row](bugs/editor/a-pasted-picture-shifted-a-row.md)
 - [A pasted quotation lost its marks](bugs/editor/a-pasted-quotation-loses-its-marks.md)
+- [A paste as plain text took a comment off its words](bugs/editor/a-plain-paste-left-a-comment-behind.md)
 - [A private story's hand-in reached nobody](bugs/editor/a-private-hand-in-reached-nobody.md)
 - [A PUT among many typists hid a clash](bugs/editor/a-put-in-a-crowd-hid-a-clash.md)
 - [A quick drag moved one digit of a figure](bugs/editor/a-quick-drag-moved-one-digit.md)
 - [A rebase showed a comment twice](bugs/editor/a-rebase-showed-a-comment-twice.md)
 - [A redo could split a colleague's row](bugs/editor/a-redo-splits-a-colleagues-row.md)
+- [A rejection vanished under an acceptance](bugs/editor/a-rejection-vanished-under-an-acceptance.md)
 - [A reply split a suggested figure](bugs/editor/a-reply-split-a-suggested-figure.md)
 - [A restore kept later formatting](bugs/editor/a-restore-kept-later-formatting.md)
 - [A restore merged two rows, or put a figure under another heading](bugs/editor/a-restore-merged-two-rows.md)
+- [A restore took back a colleague's fresh formatting](bugs/editor/a-restore-took-back-fresh-formatting.md)
+- [A restored 15 came back as 150](bugs/editor/a-restored-figure-kept-a-later-digit.md)
 - [Restoring a paragraph deleted the first word of the next](bugs/editor/a-restored-paragraph-took-the-next-ones-word.md)
 - [A restored sentence took the next one's new first word](bugs/editor/a-restored-sentence-took-a-replaced-word.md)
+- [A restored version shifted a colleague's row](bugs/editor/a-restored-version-shifted-a-colleagues-row.md)
 - [A suggested exponent was only half raised](bugs/editor/a-retyped-exponent-was-half-raised.md)
 - [After 256 contested cuts, a retyped sentence lost its mark when it was moved](bugs/editor/a-retyped-sentence-lost-its-mark-in-a-move.md)
 - [A PUT that reworded several sentences had the wrong one marked](bugs/editor/a-reworded-put-marked-the-wrong-sentence.md)
@@ -503,7 +554,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A silent connection hid a correction from a sign-off](bugs/editor/a-silent-connection-hid-a-correction-from-a-sign-off.md)
 - [A spreadsheet's single cell is refused beside other words](bugs/editor/a-single-cell-is-refused-beside-words.md)
 - [A spare write lacked a colleague's batch](bugs/editor/a-spare-write-lacked-a-colleagues-batch.md)
+- [A style, or a deleted column, split a table](bugs/editor/a-style-or-a-deleted-column-split-a-table.md)
 - [A suggested item lost its bullet](bugs/editor/a-suggested-item-lost-its-bullet.md)
+- [A suggested row kept its old columns](bugs/editor/a-suggested-row-kept-its-old-columns.md)
+- [A suggestion left the text in silence](bugs/editor/a-suggestion-left-the-text-in-silence.md)
 - [A suggestion lost its thread at each key](bugs/editor/a-suggestion-lost-its-thread.md)
 - [A suggestion that was typed away stayed drawn](bugs/editor/a-suggestion-that-was-typed-away-stayed-drawn.md)
 - [A suggestion that was being typed undid a correction](bugs/editor/a-suggestion-undid-a-correction.md)
@@ -511,11 +565,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A sweep missed suggested words](bugs/editor/a-sweep-missed-suggested-words.md)
 - [A tab that came as text emptied two cells](bugs/editor/a-tab-as-text-emptied-two-cells.md)
 - [A tab with unsent edits stayed signed in for good](bugs/editor/a-tab-outlived-a-sign-out.md)
+- [A take lost an empty first cell](bugs/editor/a-take-lost-an-empty-first-cell.md)
+- [An update went out under the title that its editor had replaced](bugs/editor/a-typed-title-was-dropped.md)
 - [A wipe went unreported if the page was moving to another node](bugs/editor/a-wipe-went-unreported-during-a-failover.md)
 - [A woken copy was called fresh](bugs/editor/a-woken-copy-was-called-fresh.md)
 - [A word that was put back, or typed, where a colleague had cut others had no mark](bugs/editor/a-word-among-cut-words-had-no-mark.md)
 - [A word processor's comment stripped pasted styles](bugs/editor/a-word-comment-stripped-pasted-styles.md)
 - [A writer was not told of an answer that overtook her](bugs/editor/a-writer-was-not-told-of-an-answer.md)
+- [A table that had merged wrongly reached the wire](bugs/editor/a-wrongly-merged-table-reached-the-wire.md)
 - [A claimed acceptance could be a letter off](bugs/editor/an-acceptance-could-be-a-letter-off.md)
 - [An accepted suggestion broke paragraphs' styles](bugs/editor/an-accepted-suggestion-broke-paragraph-styles.md)
 - [An accepted suggestion met a change and opened no card](bugs/editor/an-accepted-suggestion-opened-no-card.md)
@@ -527,11 +584,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An input method's suggestion left the old text on screen](bugs/editor/an-input-methods-suggestion-stayed.md)
 - [A reporter's offline embargo was dropped in silence](bugs/editor/an-offline-embargo-was-dropped-in-silence.md)
 - [A suggestion of release 0.2 opened no card](bugs/editor/an-old-suggestion-opened-no-card.md)
-- [After the upgrade from 0.1.0, an old tab can neither store nor send keys (open)](bugs/editor/an-old-tab-stores-nothing-after-an-upgrade.md)
+- [After an upgrade, a tab of 0.3.0 or earlier cannot store keys (open)](bugs/editor/an-old-tab-stores-nothing-after-an-upgrade.md)
 - [An undo after a rebase flattened a raised figure](bugs/editor/an-undo-after-a-rebase-flattened-a-figure.md)
+- [An undo cleared an embargo that a colleague had set again](bugs/editor/an-undo-cleared-a-colleagues-embargo.md)
 - [An undo joined a colleague's figure to another](bugs/editor/an-undo-joined-a-colleagues-cell.md)
 - [An undo made a subhead plain](bugs/editor/an-undo-made-a-subhead-plain.md)
 - [An embargo that was not entered was called saved](bugs/editor/an-unentered-embargo-was-called-saved.md)
+- [An update ignored a cleared embargo](bugs/editor/an-update-ignored-a-cleared-embargo.md)
 - [On Android, Backspace or a letter took the words that had been selected before](bugs/editor/android-deleted-at-the-earlier-selection.md)
 - [On Android, Enter gave two line breaks after a stall](bugs/editor/android-enter-gave-two-lines.md)
 - [Android's keyboard wrote over a colleague's words](bugs/editor/android-keyboard-overwrote-words.md)
@@ -575,6 +634,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Keys on suggested words changed the story](bugs/editor/keys-on-suggested-words-changed-the-story.md)
 - [Keys went into another cell than the one that was pointed at](bugs/editor/keys-went-into-another-cell.md)
 - [Killed and moved takes went out again](bugs/editor/killed-and-moved-takes-went-out-again.md)
+- [Killed words went out again, with no warning](bugs/editor/killed-words-went-out-in-a-whole-story.md)
 - [Words typed after the accepted wording were lost](bugs/editor/later-words-of-an-accepted-suggestion-were-lost.md)
 - [This laptop's rows ignored the filters](bugs/editor/local-rows-ignored-the-filters.md)
 - [A merged sentence had no mark if one of the two edits lay just outside it](bugs/editor/merged-sentences-without-a-mark.md)
@@ -582,11 +642,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A move that left the headline empty lost a colleague's correction, with no mark](bugs/editor/move-that-emptied-a-text-had-no-mark.md)
 - [A sentence that was moved to the headline lost a colleague's correction, with no mark](bugs/editor/move-to-the-headline-had-no-mark.md)
 - [Moving an embargo dropped a correction](bugs/editor/moving-an-embargo-dropped-a-correction.md)
+- [New take said that nothing was new](bugs/editor/new-take-missed-new-words.md)
 - [The dialog said "Nothing was sent" of a sign-off that went out](bugs/editor/nothing-was-sent-after-a-second-try.md)
 - [Notices said that edits were on the laptop when its storage had failed](bugs/editor/notices-said-edits-were-on-the-laptop.md)
 - [One undo took back two suggestions](bugs/editor/one-undo-took-two-suggestions.md)
 - [Overlapping cuts cost the review more than their number (open)](bugs/editor/overlapping-cuts-cost-the-review-too-much.md)
 - [The page loaded itself again every second, for ever](bugs/editor/page-loaded-itself-for-ever.md)
+- [Pasted cells landed in the wrong rows](bugs/editor/pasted-cells-landed-in-the-wrong-rows.md)
 - [Pasted cells shifted the columns](bugs/editor/pasted-cells-shifted-the-columns.md)
 - [Pasted cents joined their dollars](bugs/editor/pasted-cents-joined-their-dollars.md)
 - [The test of two rival contents expected a winner](bugs/editor/race-test-expected-a-winner.md)
@@ -606,7 +668,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A restore deleted what was written after History was opened](bugs/editor/restore-deleted-unseen-words.md)
 - [A correction in the middle of a retyped passage marked the wrong sentence](bugs/editor/retyped-passage-is-marked-at-its-end.md)
 - [Retyping a selected figure kept one of its digits](bugs/editor/retyping-a-fresh-figure-kept-a-digit.md)
-- [Select all takes words that arrived just before it](bugs/editor/select-all-takes-fresh-words.md)
+- [Select all took words that arrived just before it](bugs/editor/select-all-takes-fresh-words.md)
 - [A colleague's selection was drawn twice](bugs/editor/selection-drawn-twice.md)
 - [Typing over a selection deleted a colleague's words](bugs/editor/selection-took-a-colleagues-words.md)
 - [Selections missed the user's suggested words](bugs/editor/selections-missed-suggested-words.md)
@@ -627,16 +689,20 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Suggestions lost their formatting](bugs/editor/suggestions-lost-their-formatting.md)
 - [The caret could not enter suggested words](bugs/editor/the-caret-missed-suggested-words.md)
 - [The cluster's page knew only its own node](bugs/editor/the-cluster-page-knew-only-its-own-node.md)
+- [The fixes for tables had holes of their own](bugs/editor/the-fixes-for-tables-had-holes-of-their-own.md)
 - [The npm client took any headline](bugs/editor/the-npm-client-took-any-headline.md)
 - [The offline list applies few filters](bugs/editor/the-offline-list-applies-few-filters.md)
 - [The rest of a suggestion waited for its writer](bugs/editor/the-rest-of-a-suggestion-waited-for-its-writer.md)
 - [An edit above the screen garbled it, and keys then changed other characters](bugs/editor/the-screen-differed-from-the-story.md)
 - [The rule for tables applied to a sign-off's clean-up](bugs/editor/the-tables-rule-met-a-sign-offs-clean-up.md)
+- [Three faults of the first page](bugs/editor/three-faults-of-the-first-page.md)
 - [Home, End and Shift+Up differ with Suggest on](bugs/editor/three-keys-differ-under-suggest.md)
+- [Three things that clients read otherwise than the dialog showed](bugs/editor/three-things-that-the-dialog-did-not-show.md)
 - [The top bar's buttons moved under the pointer](bugs/editor/top-bar-buttons-moved.md)
 - [Two desks opened no card](bugs/editor/two-desks-opened-no-card.md)
 - [Two editors sent one story twice](bugs/editor/two-editors-sent-one-story-twice.md)
 - [Two notices about embargoes wiped each other](bugs/editor/two-embargo-notices-wiped-each-other.md)
+- [Two Keeps at once doubled a figure, or left none](bugs/editor/two-keeps-doubled-a-figure.md)
 - [Words that came and went left a wording that nobody had seen, without a mark](bugs/editor/two-passing-words-hid-a-wording.md)
 - [Two restores doubled a paragraph](bugs/editor/two-restores-doubled-a-paragraph.md)
 - [Two suggested figures read as one](bugs/editor/two-suggested-figures-read-as-one.md)
@@ -649,9 +715,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Undoing a move took back a colleague's correction](bugs/editor/undo-of-a-move-reverted-a-correction.md)
 - [A move that was redone, or had another paste in it, is not known for a move](bugs/editor/undo-of-a-redone-move-brought-back-old-wording.md)
 - [Undo took off a colleague's own bold](bugs/editor/undo-took-a-colleagues-bold.md)
+- [Undo took half a word, and its refusal quoted the next row](bugs/editor/undo-took-half-a-word-and-quoted-the-next-row.md)
 - [Undo withdrew a suggestion that had a reply](bugs/editor/undo-withdrew-an-answered-suggestion.md)
 - [Undone bold stayed on what a colleague had typed at its end](bugs/editor/undone-bold-stayed-on-later-words.md)
 - [A rolling upgrade left a browser with a blank page](bugs/editor/upgrade-left-a-blank-page.md)
+- [Whole words matched a part of a figure](bugs/editor/whole-words-matched-part-of-a-figure.md)
 - [Words that arrived just before a selection was begun were deleted with it](bugs/editor/words-just-before-a-selection-were-deleted.md)
 
 ### Embargoes
@@ -664,6 +732,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A held-up PATCH cleared a later embargo](bugs/embargoes/a-held-up-patch-cleared-a-later-embargo.md)
 - [A node asked its own rack for the time](bugs/embargoes/a-node-asked-its-own-rack-for-the-time.md)
 - [A reporter lifted an embargo that an editor had begun to retype](bugs/embargoes/a-reporter-lifted-a-half-typed-embargo.md)
+- [A reporter lifted her own embargo by a note](bugs/embargoes/a-reporter-lifted-her-embargo-by-a-note.md)
 - [An abandoned clearing landed after its sender had kept the embargo](bugs/embargoes/an-abandoned-clearing-landed-late.md)
 - [An erased half of a date blocked every sign-off](bugs/embargoes/an-erased-half-date-blocked-sign-offs.md)
 - [An undo saved a mistyped embargo](bugs/embargoes/an-undo-saved-the-mistake.md)
@@ -678,7 +747,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 ### Five seconds
 
 - [A browser took minutes over a crowd's backlogs](bugs/five-seconds/a-browser-took-minutes-over-a-crowds-backlogs.md)
+- [A crowd's carets fed a storm of reopenings](bugs/five-seconds/a-crowds-carets-fed-a-storm.md)
 - [In a crowded story, a reader whose own line fails sees keys late (open)](bugs/five-seconds/a-crowds-reader-waits-for-her-own-line.md)
+- [A fifteenth big story was never saved, and nobody was told](bugs/five-seconds/a-fifteenth-big-story-was-never-saved.md)
 - [A kill waited for the dead homes of the feed's log](bugs/five-seconds/a-filed-kill-waited-for-dead-homes.md)
 - [A flood of reads kept editors from saving in big stories](bugs/five-seconds/a-flood-of-reads-kept-editors-out-of-big-stories.md)
 - [One user's flood of reads got colleagues' reads of big stories 503](bugs/five-seconds/a-flood-of-reads-kept-others-from-reading.md)
@@ -688,6 +759,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [On full processors a kill misses its second (partly open)](bugs/five-seconds/a-kill-misses-its-second.md)
 - [A long past kept a short story from being read](bugs/five-seconds/a-long-past-kept-a-short-story-from-being-read.md)
 - [A rack that loses packets sometimes delayed a key](bugs/five-seconds/a-lossy-rack-delays-keys.md)
+- [A lost question for news was repeated only to empty nodes](bugs/five-seconds/a-lost-question-was-repeated-only-to-empty-nodes.md)
 - [A node asked only its two empty fellows for news](bugs/five-seconds/a-node-asked-only-empty-fellows-for-news.md)
 - [A node that lost its shards as it started took no edits](bugs/five-seconds/a-node-without-shards-never-got-news.md)
 - [A page on a slow line never caught up](bugs/five-seconds/a-page-on-a-slow-line-never-caught-up.md)
@@ -715,6 +787,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Hundreds of large pastes, sent at once, upload at a fraction of the user's rate (open)](bugs/five-seconds/hundreds-of-large-pastes-crawl.md)
 - [Hundreds of laptops on one machine take over five seconds to open the big story (open)](bugs/five-seconds/hundreds-of-opens-miss-the-five-seconds.md)
 - [Kills waited when a triple died while shards were moving (open)](bugs/five-seconds/kills-waited-when-a-triple-died-in-a-move.md)
+- [Many unsent stories at once made saving collapse](bugs/five-seconds/many-unsent-stories-locked-every-node.md)
 - [Refilling a disk took over five seconds for a few hundred stories](bugs/five-seconds/refilling-a-disk-takes-over-five-seconds.md)
 - [A large upload used up its own rate limit, and might never be saved](bugs/five-seconds/repeated-offers-used-up-the-rate.md)
 - [Saves slowed down during the fault run at full size (open)](bugs/five-seconds/saves-slowed-in-the-full-size-run.md)
@@ -745,6 +818,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A damaged snapshot of ZooKeeper went unnoticed](bugs/membership/damaged-zookeeper-snapshot-unnoticed.md)
 - [One flipped bit in a roster spread to every node](bugs/membership/flipped-bit-in-the-roster-spread.md)
 - [Nodes could start after `restore` was killed while it opened their disks](bugs/membership/nodes-could-start-while-restore-opened-their-disks.md)
+- [Nothing paged while eight of twelve stories could not save](bugs/membership/nothing-paged-while-stories-could-not-save.md)
 - [With the agency's own certificates, no node could be added](bugs/membership/own-certificates-stopped-cluster-add.md)
 - [`cluster recover` kept an archiving and lost its successor](bugs/membership/recover-lost-a-successor.md)
 - [Restarts of a ZooKeeper host put off a dead node's replacement for ever](bugs/membership/restarts-put-off-a-replacement.md)
@@ -755,6 +829,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [`status` could not read the nodes of 0.2.0](bugs/membership/status-could-not-read-older-nodes.md)
 - [`status` counted a home that had just woken](bugs/membership/status-counted-a-home-that-had-just-woken.md)
 - [`status` passed while no dead node could be replaced](bugs/membership/status-passed-without-zookeeper.md)
+- [The shipped balancer refused nodes that are named by address](bugs/membership/the-balancer-refused-addresses.md)
 - [Adding nodes at once left one out of `cluster.json`](bugs/membership/two-additions-lost-a-node.md)
 - [Two `archive` commands at once wrote both of their texts](bugs/membership/two-archivings-wrote-both-texts.md)
 - [Two retirements across a cut took a rack's last node](bugs/membership/two-retirements-across-a-cut.md)
@@ -779,10 +854,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A slow reader kept everybody else from long texts](bugs/quotas/a-slow-reader-kept-others-from-long-texts.md)
 - [A robot's tally had its whole story marked](bugs/quotas/a-tally-marked-the-whole-story.md)
 - [Abandoned PUTs killed a node](bugs/quotas/abandoned-puts-kill-a-node.md)
+- [One reporter's abandoned writes stopped every node](bugs/quotas/abandoned-writes-stopped-every-node.md)
 - [Accept got 413 in a robot's story](bugs/quotas/accept-got-413-in-a-robots-story.md)
 - [Access lists passed the daily limit](bugs/quotas/access-lists-passed-the-daily-limit.md)
 - [An attack has others told that the desk is busy](bugs/quotas/an-attack-has-others-told-that-the-desk-is-busy.md)
+- [The export of a long note ended each node that was asked](bugs/quotas/an-export-of-a-long-note-ended-nodes.md)
 - [A stranger's body became the start of another user's request](bugs/quotas/body-taken-for-a-request.md)
+- [Receipts that had been checked went on filling a node](bugs/quotas/checked-receipts-filled-a-node.md)
 - [Closed connections used up a quota for good](bugs/quotas/closed-connections-leak-a-quota.md)
 - [PUTs that found no room were cut off, and not told "not now"](bugs/quotas/crowded-puts-got-no-answer.md)
 - [A reporter's changes of the embargo filled a story](bugs/quotas/embargo-notes-filled-a-story.md)
@@ -794,9 +872,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Keys that went ahead were not counted among the day's writes](bugs/quotas/keys-that-went-ahead-were-not-counted.md)
 - [Large edits starved each other](bugs/quotas/large-edits-starved-each-other.md)
 - [Reads with `?copy=local` kept uncounted copies of a story](bugs/quotas/local-copies-were-not-counted.md)
+- [Long HTML ended a node, or was cut off](bugs/quotas/long-html-ended-a-node-or-was-cut-off.md)
 - [Some memory was uncounted, or never refused](bugs/quotas/memory-that-was-uncounted-or-never-refused.md)
 - [A PATCH that moved many linked lines ended a node](bugs/quotas/moving-linked-lines-ended-a-node.md)
 - [The ninjs of millions of control characters ended a node](bugs/quotas/ninjs-of-control-characters-ended-a-node.md)
+- [One reader's requests for HTML got editors' flashes refused](bugs/quotas/one-readers-html-got-flashes-refused.md)
+- [One reporter's imports held up every kill on a node](bugs/quotas/one-reporters-imports-held-up-kills.md)
+- [One small style sheet ended a node, and one selector held a thread for minutes](bugs/quotas/one-selector-ended-a-node.md)
+- [One import of 184 kB ended each node that it was sent to](bugs/quotas/one-small-import-ended-nodes.md)
 - [Pipelined requests of tiny headers killed a node](bugs/quotas/pipelined-headers-kill-a-node.md)
 - [A story's sealed pages were not counted until its next edit](bugs/quotas/sealed-pages-were-not-counted.md)
 - [Bodies sent a byte at a time used up a node's direct memory](bugs/quotas/slow-bodies-keep-their-buffers.md)
@@ -823,10 +906,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A command that had been given up was carried out later](bugs/replication/a-late-recovery-gave-up-disks.md)
 - [A late word on an earlier start stopped a refill](bugs/replication/a-late-word-on-an-earlier-start.md)
 - [A rack that is cut off just after a witness died can stop a shard](bugs/replication/a-rack-cut-off-just-after-a-witness-died.md)
+- [A rebuild dropped an archived story's last keys](bugs/replication/a-rebuild-dropped-an-archived-storys-last-keys.md)
 - [A home waited for a dead former home, and `--without` could not end that](bugs/replication/a-rebuilt-shard-waited-for-a-dead-former-home.md)
 - [After `cluster recover`, words that were killed under embargo went out](bugs/replication/a-recovery-undid-a-kill.md)
+- [A returning home ended the other two, and one missed key copied a whole story](bugs/replication/a-returning-home-ended-the-other-two.md)
 - [A snapshot took a rival from a former home, and saved steps were dropped](bugs/replication/a-snapshot-took-a-rival-from-a-former-home.md)
 - [A sound story was called damaged](bugs/replication/a-sound-story-was-called-damaged.md)
+- [An empty home took a late edit from its one source](bugs/replication/an-empty-home-took-a-late-edit.md)
 - [After a blackout, an old disk made the good ones drop saved steps](bugs/replication/an-old-disk-made-good-ones-drop-saved-steps.md)
 - [An old disk with a pledge in dispute went without a longer one](bugs/replication/an-old-disk-went-without-a-longer-pledge.md)
 - [Open: a cloned laptop in dispute saves nothing while a home is down](bugs/replication/clone-waits-for-the-third-home.md)
@@ -853,6 +939,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 ### Search
 
 - [A list's count was one below its rows](bugs/search/a-count-is-below-its-rows.md)
+- [A figure was missed in a language with no stemmer](bugs/search/a-figure-was-missed-in-polish.md)
 - [A member's list lacked a story, or counted it twice](bugs/search/a-members-list-lacked-a-story.md)
 - [A minus sign before a hashtag required it](bugs/search/a-minus-before-a-hashtag-required-it.md)
 - [A name straight after an initial was not found](bugs/search/a-name-after-an-initial-was-not-found.md)
@@ -871,8 +958,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - ["For me" kept an answered mention](bugs/search/for-me-kept-an-answered-mention.md)
 - ["For me" listed stories that had been sent](bugs/search/for-me-listed-sent-stories.md)
 - ["For me" misread mentions](bugs/search/for-me-misread-mentions.md)
+- [`grep` missed a name that search found](bugs/search/grep-missed-what-search-found.md)
 - [A story of different words killed all its homes](bugs/search/indexer-ran-out-of-memory.md)
 - [The desk's list showed old headlines, and said that it was whole](bugs/search/list-showed-old-headlines.md)
+- [One comment ended every list and search](bugs/search/one-comment-ended-all-lists.md)
 - [One searcher emptied the others' searches](bugs/search/one-searcher-emptied-others-searches.md)
 - [One user's refusal was given to others](bugs/search/one-users-refusal-was-shared.md)
 - [Paging dropped stories across a refill or a move](bugs/search/paging-across-a-refill.md)
@@ -896,6 +985,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 - [A test's browser would not close](bugs/tests/a-browser-would-not-close.md)
 - [A test never asserted that its forged text landed](bugs/tests/a-forgery-was-not-asserted.md)
+- [A story list erased a copy before its test looked](bugs/tests/a-list-erased-a-copy-before-its-test-looked.md)
 - [A missing favicon could fail five browser tests](bugs/tests/a-missing-favicon-failed-five-tests.md)
 - [A move began a test's upload anew](bugs/tests/a-move-began-a-tests-upload-anew.md)
 - [Property tests drew a new seed in every run](bugs/tests/a-new-seed-in-every-run.md)
@@ -922,6 +1012,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Slow storage stopped a test's typing](bugs/tests/slow-storage-stopped-a-tests-typing.md)
 - [A test counted ZooKeeper's sockets after a sleep](bugs/tests/sockets-were-counted-after-a-sleep.md)
 - [Tests could lose their ports](bugs/tests/tests-could-lose-their-ports.md)
+- [The cards' oracle used the product's own statuses](bugs/tests/the-cards-oracle-used-the-products-status.md)
 - [The simulator's oracle missed a clone's step](bugs/tests/the-oracle-missed-a-clones-step.md)
 - [The wire's judges were loosened](bugs/tests/the-wires-judges-were-loosened.md)
 - [Two tests of the editor failed on a quicker machine](bugs/tests/two-browser-tests-on-a-quicker-machine.md)
@@ -930,13 +1021,17 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Wire scripts and backups
 
+- [A 410 told a customer of a kill that it had not bought](bugs/wire-scripts-and-backups/a-410-told-of-an-unbought-kill.md)
 - [Words that always got 504 kept their hold back](bugs/wire-scripts-and-backups/a-504-kept-a-hold-back.md)
 - [A backlog froze a customer's saved place](bugs/wire-scripts-and-backups/a-backlog-froze-a-checkpoint.md)
 - [A backup counted its internal stories](bugs/wire-scripts-and-backups/a-backup-counted-internal-stories.md)
 - [Every backup to some shares failed at its last step](bugs/wire-scripts-and-backups/a-backup-failed-on-a-share.md)
 - [A backup had a successor, and not its archiving (partly open)](bugs/wire-scripts-and-backups/a-backup-spanned-an-archiving.md)
 - [A request got 200 for a sign-off with another revision](bugs/wire-scripts-and-backups/a-body-got-another-revisions-answer.md)
+- [After a change of key, a restore barred sound laptops](bugs/wire-scripts-and-backups/a-change-of-key-barred-laptops-after-a-restore.md)
+- [A clean backup brought back a purged name](bugs/wire-scripts-and-backups/a-clean-backup-brought-back-a-purged-name.md)
 - [A clock that was set back shut admins out of a node](bugs/wire-scripts-and-backups/a-clock-set-back-shut-admins-out.md)
+- [A confirmed write was not in the successor](bugs/wire-scripts-and-backups/a-confirmed-write-was-not-in-the-successor.md)
 - [`restore` and `up` in a copied cluster folder changed the original](bugs/wire-scripts-and-backups/a-copied-folder-changed-the-original.md)
 - [A correction gave way to an update that was never pushed](bugs/wire-scripts-and-backups/a-correction-gave-way-to-nothing.md)
 - [A write that crossed its cancellation stops a story's scripts while a home is down (open)](bugs/wire-scripts-and-backups/a-crossed-cancellation-stops-scripts.md)
@@ -951,9 +1046,12 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A customer fetched items as its desk was dropped, and never got their kills](bugs/wire-scripts-and-backups/a-dropped-desk-lost-its-kills.md)
 - [A node's death left a dropped desk open for good](bugs/wire-scripts-and-backups/a-dropped-desk-never-ended.md)
 - [A node that started with a fast clock broke an embargo](bugs/wire-scripts-and-backups/a-fast-clock-broke-an-embargo.md)
+- [A sign-off that was only filed went out after an archiving](bugs/wire-scripts-and-backups/a-filed-sign-off-went-out-after-an-archiving.md)
 - [A story's first PUT showed as an empty story](bugs/wire-scripts-and-backups/a-first-put-showed-as-an-empty-story.md)
 - [The twin of a first PUT spoiled its tag](bugs/wire-scripts-and-backups/a-first-puts-twin-spoiled-its-tag.md)
 - [After an upgrade from 0.1.0, a customer's first record hid a kill](bugs/wire-scripts-and-backups/a-first-record-after-an-upgrade-hid-a-kill.md)
+- [A followed folder had neither a purged story nor its successor](bugs/wire-scripts-and-backups/a-follower-purged-before-it-had-the-successor.md)
+- [A forgotten option sold more, or stopped the kills](bugs/wire-scripts-and-backups/a-forgotten-option-changed-a-sale.md)
 - [After a restart, a former buyer never got a correction](bugs/wire-scripts-and-backups/a-former-buyer-lost-a-correction.md)
 - [A dead former home made `revoke` and `archive` fail](bugs/wire-scripts-and-backups/a-former-home-failed-every-order.md)
 - [With many delayed items, the feed withheld kills from healthy shards](bugs/wire-scripts-and-backups/a-full-cursor-withheld-kills.md)
@@ -978,6 +1076,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A script's unanswered write could land beside later keys](bugs/wire-scripts-and-backups/a-late-write-lands-beside-later-keys.md)
 - [A customer's leaked secret could not be replaced](bugs/wire-scripts-and-backups/a-leaked-secret-could-not-be-replaced.md)
 - [After a restore, an item was "held" while customers used it](bugs/wire-scripts-and-backups/a-live-item-was-called-held.md)
+- [A long audit stopped a purge](bugs/wire-scripts-and-backups/a-long-audit-stopped-a-purge.md)
 - [A long headline was cut when it was read](bugs/wire-scripts-and-backups/a-long-headline-was-cut-when-read.md)
 - [The tag of a customer's lost record came back](bugs/wire-scripts-and-backups/a-lost-customers-tag-came-back.md)
 - [An item that was released after the backup could not be killed](bugs/wire-scripts-and-backups/a-lost-item-could-not-be-killed.md)
@@ -990,11 +1089,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A script's new line became a bullet](bugs/wire-scripts-and-backups/a-new-line-became-a-bullet.md)
 - [Setting only a customer's URL gave it every item](bugs/wire-scripts-and-backups/a-new-url-sold-everything.md)
 - [A PUT put a note in the wrong row, though rows had names](bugs/wire-scripts-and-backups/a-note-in-the-wrong-named-row.md)
+- [A second of trouble cost a customer a correction](bugs/wire-scripts-and-backups/a-passing-refusal-cost-a-correction.md)
 - [A PATCH inserted `false` as a word](bugs/wire-scripts-and-backups/a-patch-inserts-false-as-a-word.md)
 - [A paused `archive` hung (open)](bugs/wire-scripts-and-backups/a-paused-archive-hung.md)
 - [A paused node took an expired token's edits](bugs/wire-scripts-and-backups/a-paused-node-took-an-expired-tokens-edits.md)
 - [A customer whose URL and place were both lost could miss a kill](bugs/wire-scripts-and-backups/a-place-that-nobody-remembers.md)
 - [A plain `put` undid a correction](bugs/wire-scripts-and-backups/a-plain-put-undid-a-correction.md)
+- [A purge left the words in the operator's own folder](bugs/wire-scripts-and-backups/a-purge-left-the-restored-stores.md)
+- [A purge took an update for a correction](bugs/wire-scripts-and-backups/a-purge-took-an-update-for-a-correction.md)
 - [A push dropped its URL's password](bugs/wire-scripts-and-backups/a-push-ignored-parts-of-http.md)
 - [A push ignored `Retry-After`](bugs/wire-scripts-and-backups/a-push-ignored-retry-after.md)
 - [A push permit outlived a suspension](bugs/wire-scripts-and-backups/a-push-permit-outlived-a-suspension.md)
@@ -1014,6 +1116,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A robot that repeated its file was locked out](bugs/wire-scripts-and-backups/a-repeating-robot-was-locked-out.md)
 - [A restarted deliverer pushed old revisions after newer ones](bugs/wire-scripts-and-backups/a-restarted-deliverer-pushed-old-revisions.md)
 - [A restarted node served no customer while the records' homes were down](bugs/wire-scripts-and-backups/a-restarted-node-had-no-customers.md)
+- [A restore or a rebuild cancelled a write that had been saved](bugs/wire-scripts-and-backups/a-restore-cancelled-a-saved-write.md)
+- [A restore ignored the old folder's receipt keys](bugs/wire-scripts-and-backups/a-restore-ignored-the-folders-receipt-keys.md)
 - [A restore listed a refused update, and renumbered a hold](bugs/wire-scripts-and-backups/a-restore-listed-a-refused-update.md)
 - [After a restore, a refused sign-off went out, and one that had gone out was called withdrawn](bugs/wire-scripts-and-backups/a-restore-lost-the-votes.md)
 - [A restore without the old folder reopened archived stories, and only said so](bugs/wire-scripts-and-backups/a-restore-reopened-archived-stories.md)
@@ -1023,43 +1127,61 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After an outage, a kill that was sent again got 503 for good](bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md)
 - [A disk that returned undid a later `customer set`](bugs/wire-scripts-and-backups/a-returned-disk-undid-customer-set.md)
 - [`restore` missed an archiving when a folder's name was used again](bugs/wire-scripts-and-backups/a-reused-folder-name-hid-an-archiving.md)
+- [A revoked customer was still pushed the wire](bugs/wire-scripts-and-backups/a-revoked-customer-was-still-pushed.md)
+- [A robot slowed with each write, and was refused within a night](bugs/wire-scripts-and-backups/a-robot-slowed-with-each-write.md)
 - [A running deliverer erased a lost customer's place](bugs/wire-scripts-and-backups/a-running-deliverer-erased-a-place.md)
 - [A script stripped a replaced figure](bugs/wire-scripts-and-backups/a-script-stripped-a-figure.md)
 - [A second restore forgot the first one's questions](bugs/wire-scripts-and-backups/a-second-restore-forgot-the-first-ones-questions.md)
 - [A second restore of one backup undid `customer set`](bugs/wire-scripts-and-backups/a-second-restore-undid-customer-set.md)
+- [A private story that was shared could not be imported](bugs/wire-scripts-and-backups/a-shared-private-story-could-not-be-imported.md)
 - [One poll at a node with a slow clock made the feed miss an item for good](bugs/wire-scripts-and-backups/a-slow-clock-lost-a-delayed-item.md)
 - [A slow handshake made an old PUT look new](bugs/wire-scripts-and-backups/a-slow-handshake-made-an-old-put-new.md)
 - [A node that was only slow refused honest edits](bugs/wire-scripts-and-backups/a-slow-node-refused-honest-edits.md)
 - [`cluster recover` from a stale disk gave a customer every item](bugs/wire-scripts-and-backups/a-stale-disk-gave-unbought-words.md)
+- [A successor lost an import's source and status](bugs/wire-scripts-and-backups/a-successor-lost-an-imports-status.md)
 - [A story that was archived twice lost its wire items](bugs/wire-scripts-and-backups/a-successor-lost-its-wire-items.md)
 - [A successor of a story with a lost list admitted nobody](bugs/wire-scripts-and-backups/a-successor-of-stand-ins-admitted-nobody.md)
 - [A tab in a slug made NewsML-G2 invalid](bugs/wire-scripts-and-backups/a-tab-made-newsml-invalid.md)
+- [A push that got a 2xx was repeated for ever](bugs/wire-scripts-and-backups/a-taken-push-was-repeated.md)
 - [A takeover cost a slow customer a correction](bugs/wire-scripts-and-backups/a-takeover-cost-a-customer-a-correction.md)
 - [After a takeover, a revision that had been left out was pushed](bugs/wire-scripts-and-backups/a-takeover-pushed-a-revision-that-was-left-out.md)
 - [A deliverer that woke from a pause pushed old revisions](bugs/wire-scripts-and-backups/a-woken-deliverer-pushed-old-revisions.md)
 - [A machine that woke from a suspension trusted old proofs](bugs/wire-scripts-and-backups/a-woken-machine-trusted-old-proofs.md)
 - [A node that woke from a suspension ended embargoes late](bugs/wire-scripts-and-backups/a-woken-node-ended-embargoes-late.md)
+- [A write that changed nothing gave an imported story today's date](bugs/wire-scripts-and-backups/a-write-of-nothing-changed-an-imports-date.md)
 - [After a wrong `--trust-copy`, a kill came back to its story and never reached customers](bugs/wire-scripts-and-backups/a-wrong-trust-hid-a-kill.md)
 - [An abandoned PUT replaced a later text](bugs/wire-scripts-and-backups/abandoned-put-replaced-a-later-text.md)
 - [An abandoned PUT overtook a later one](bugs/wire-scripts-and-backups/an-abandoned-put-overtook-a-later-one.md)
+- [An abandoned sale undid a later `customer set`](bugs/wire-scripts-and-backups/an-abandoned-sale-undid-a-later-one.md)
 - [`archive` chose an archived story as the successor](bugs/wire-scripts-and-backups/an-archived-story-became-a-successor.md)
 - [An item whose embargo ended during a move was never pushed](bugs/wire-scripts-and-backups/an-embargo-ended-during-a-move.md)
 - [An embargo ended late on full processors](bugs/wire-scripts-and-backups/an-embargo-ended-late.md)
 - [`backup` and `archive` could take an emptied disk for a copy, and leave out saved words](bugs/wire-scripts-and-backups/an-emptied-disk-was-read-as-a-copy.md)
 - [An empty disk vouched for a revoked admin](bugs/wire-scripts-and-backups/an-empty-disk-vouched-for-a-revoked-admin.md)
+- [An export kept an earlier one's files of stories that had since been restricted](bugs/wire-scripts-and-backups/an-export-kept-the-files-of-an-earlier-one.md)
+- [An export was refused or changed by an import](bugs/wire-scripts-and-backups/an-export-was-refused-or-changed-by-import.md)
+- [An exported table of results was too large to import](bugs/wire-scripts-and-backups/an-exported-table-was-too-large-to-import.md)
 - [One hour's embargoes could grow until they stopped the feed](bugs/wire-scripts-and-backups/an-hours-embargoes-had-no-bound.md)
 - [An id that had only an access list had fields](bugs/wire-scripts-and-backups/an-id-with-only-a-list-has-fields.md)
+- [An import put Word's comments into the story](bugs/wire-scripts-and-backups/an-import-put-words-comments-into-the-story.md)
+- [An imported footnote changed a figure](bugs/wire-scripts-and-backups/an-imported-footnote-changed-a-figure.md)
+- [An imported table had figures in the wrong column](bugs/wire-scripts-and-backups/an-imported-table-had-figures-in-the-wrong-column.md)
+- [An import's uri outlived a purge](bugs/wire-scripts-and-backups/an-imports-uri-outlived-a-purge.md)
 - [An interrupted `archive --again` sent people to a story that did not exist](bugs/wire-scripts-and-backups/an-interrupted-archive-named-a-missing-story.md)
 - [An old follower cut off a folder's newer parts](bugs/wire-scripts-and-backups/an-old-follower-cut-off-newer-parts.md)
 - [A kill from an earlier build made the whole feed answer 500](bugs/wire-scripts-and-backups/an-old-kill-broke-the-feed.md)
 - [A kill from an earlier build withdrew a release that customers had](bugs/wire-scripts-and-backups/an-old-kill-withdrew-what-had-gone-out.md)
 - [A PUT left an old link on new words](bugs/wire-scripts-and-backups/an-old-link-on-new-words.md)
 - [An older backup replaced a newer one](bugs/wire-scripts-and-backups/an-older-backup-replaced-a-newer.md)
+- [A private story that was opened came back private](bugs/wire-scripts-and-backups/an-opened-private-story-was-imported-as-private.md)
 - [An overdue retry sent stale words after a newer correction or a kill](bugs/wire-scripts-and-backups/an-overdue-retry-sent-stale-words.md)
 - [A PUT that overlapped its own repeat got 500](bugs/wire-scripts-and-backups/an-overlapping-put-got-500.md)
 - [An `archive` that its repeat overtook ended with a stack trace](bugs/wire-scripts-and-backups/an-overtaken-archive-printed-a-stack-trace.md)
 - [A restore brought back a customer's replaced record](bugs/wire-scripts-and-backups/an-overtaken-customer-set-left-its-note.md)
+- [A PUT that a key had overtaken landed after a restart](bugs/wire-scripts-and-backups/an-overtaken-put-landed-after-a-restart.md)
+- [An unanswered PATCH landed a minute later](bugs/wire-scripts-and-backups/an-unanswered-patch-landed-a-minute-later.md)
 - [After the upgrade, a release was pushed again after its hold](bugs/wire-scripts-and-backups/an-upgrade-pushed-held-words-again.md)
+- [An import of XHTML lost the rest of the story](bugs/wire-scripts-and-backups/an-xhtml-import-lost-the-rest-of-the-story.md)
 - [`archive` abandoned a successor in which people had saved words](bugs/wire-scripts-and-backups/archive-abandoned-saved-words.md)
 - [`archive --again` dropped an embargo](bugs/wire-scripts-and-backups/archive-again-dropped-an-embargo.md)
 - [`archive` dropped a half-typed embargo's block](bugs/wire-scripts-and-backups/archive-dropped-a-half-typed-embargo.md)
@@ -1070,6 +1192,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A backup exited with 0 and lacked every archiving](bugs/wire-scripts-and-backups/backup-lacked-every-archiving.md)
 - [A backup could leave a gap in the feed](bugs/wire-scripts-and-backups/backup-left-a-gap-in-the-feed.md)
 - [A backup during a fault could take unsaved edits for saved](bugs/wire-scripts-and-backups/backup-took-unsaved-edits.md)
+- [Valid ninjs was refused because its roles named formats](bugs/wire-scripts-and-backups/bodies-with-roles-for-formats-were-refused.md)
 - [`cat` waited for ever if its node stopped in the middle of the answer](bugs/wire-scripts-and-backups/cat-hung-in-an-answer.md)
 - [Commands gave up on long answers, and went on downloading them](bugs/wire-scripts-and-backups/commands-gave-up-on-long-answers.md)
 - [Commands knew only the nodes that they started with](bugs/wire-scripts-and-backups/commands-knew-only-their-first-nodes.md)
@@ -1085,6 +1208,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Junk in a story's history stops every PUT to it (partly open)](bugs/wire-scripts-and-backups/junk-stopped-every-put.md)
 - [A kill was refused because it followed withdrawn words](bugs/wire-scripts-and-backups/kill-of-withdrawn-words-refused.md)
 - [An item that was killed under embargo went out](bugs/wire-scripts-and-backups/killed-item-went-out.md)
+- [Killed words could be a customer's last post](bugs/wire-scripts-and-backups/killed-words-were-the-last-post.md)
 - [Kills that were lost with a customer's URL](bugs/wire-scripts-and-backups/kills-lost-with-a-url.md)
 - [One story that was too large to load failed every backup](bugs/wire-scripts-and-backups/large-story-failed-every-backup.md)
 - [A hold that was sent twice let withdrawn words out](bugs/wire-scripts-and-backups/late-attempt-undid-a-withdrawal.md)
@@ -1097,14 +1221,18 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a loss, a kill had a lower version than the words that it killed](bugs/wire-scripts-and-backups/lost-revisions-were-used-again.md)
 - [A customer's made-up cursors slowed every key](bugs/wire-scripts-and-backups/made-up-cursors-slowed-every-key.md)
 - [Many heavy sign-offs of one story stopped the whole feed](bugs/wire-scripts-and-backups/many-sign-offs-stopped-the-feed.md)
+- [A story in ninjs 2 was imported with its tags as words](bugs/wire-scripts-and-backups/ninjs-2-was-imported-as-markup.md)
 - [One bad story cost the whole backup](bugs/wire-scripts-and-backups/one-bad-story-cost-the-whole-backup.md)
 - [One bold word stopped the PATCHes of a long story](bugs/wire-scripts-and-backups/one-bold-word-stopped-patches.md)
 - [One editor could fill a story's sign-offs, and keep colleagues from correcting it](bugs/wire-scripts-and-backups/one-editor-filled-a-storys-sign-offs.md)
+- [One flipped bit voided a whole backup](bugs/wire-scripts-and-backups/one-flipped-bit-voided-a-backup.md)
 - [One item that a customer could not take held back all its kills](bugs/wire-scripts-and-backups/one-item-held-back-all-kills.md)
 - [One item in NewsML-G2 ended node after node](bugs/wire-scripts-and-backups/one-newsml-item-ended-nodes.md)
 - [One sign-off stopped the feed for good](bugs/wire-scripts-and-backups/one-sign-off-stopped-the-feed.md)
 - [After a rebuild, one story that did not load kept the whole wire closed](bugs/wire-scripts-and-backups/one-story-kept-the-wire-closed.md)
+- [A few stories that got 503 stopped a whole export](bugs/wire-scripts-and-backups/one-story-stopped-an-export.md)
 - [Three things that the operations guide said were not so](bugs/wire-scripts-and-backups/operations-guide-was-untrue.md)
+- [Pushes never followed a customer to its new address](bugs/wire-scripts-and-backups/pushes-stayed-with-an-old-address.md)
 - [`put` replaced a later figure after a lost answer](bugs/wire-scripts-and-backups/put-took-a-new-tag-after-a-lost-answer.md)
 - [Racing kills can make a story's sign-offs too large to load (open)](bugs/wire-scripts-and-backups/racing-kills-outgrow-a-storys-sign-offs.md)
 - [A new customer got words, and never their hold](bugs/wire-scripts-and-backups/recent-words-came-without-their-hold.md)
@@ -1126,10 +1254,15 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Sign-offs, even refused ones, could fill the disks past every quota](bugs/wire-scripts-and-backups/sign-offs-passed-the-daily-limit.md)
 - [Spare lanes made a cursor too long to send](bugs/wire-scripts-and-backups/spare-lanes-made-a-cursor-too-long.md)
 - [A PUT with `If-Match` deleted words that its script had not seen](bugs/wire-scripts-and-backups/tagged-put-deleted-other-words.md)
+- [Take numbers repeated after a restore](bugs/wire-scripts-and-backups/take-numbers-repeated-after-a-restore.md)
 - [The copy from before a rebuild was not durable](bugs/wire-scripts-and-backups/the-copy-from-before-a-rebuild-was-not-durable.md)
+- [The feed lists a killed item's headline](bugs/wire-scripts-and-backups/the-feed-lists-a-killed-headline.md)
 - [A cluster's first customer record did not bind nodes beyond a cut](bugs/wire-scripts-and-backups/the-first-record-did-not-cross-a-cut.md)
+- [The first import that applied style sheets misread tables and drawn words](bugs/wire-scripts-and-backups/the-first-style-sheets-were-misapplied.md)
+- [The first text of an imported flash was refused](bugs/wire-scripts-and-backups/the-first-text-of-an-imported-flash-was-refused.md)
 - [The follower fell behind while shards moved](bugs/wire-scripts-and-backups/the-follower-fell-behind-in-a-move.md)
 - [The follower stopped behind one large story](bugs/wire-scripts-and-backups/the-follower-stopped-behind-one-story.md)
+- [The push lag fell to zero when the deliverer died](bugs/wire-scripts-and-backups/the-push-lag-fell-to-zero.md)
 - [On full processors, the repair after `cluster recover` began again for ever](bugs/wire-scripts-and-backups/the-repair-began-again-for-ever.md)
 - [The repair after `cluster recover` kept the wire closed for eight minutes](bugs/wire-scripts-and-backups/the-repair-kept-the-wire-closed-for-minutes.md)
 - [The turn was neither exclusive nor tied to delivering](bugs/wire-scripts-and-backups/the-turn-was-not-tied-to-delivering.md)

@@ -212,3 +212,25 @@ test("receipts outlast a compaction and a reload, and are false for another stor
   expect([story.live, story.differsFromCluster]).toEqual([false, false]);
   expect(await savedText()).not.toContain("Verdict");
 });
+
+test("a copy stops for good once the node names an author whose steps differ", async () => {
+  const ana = await arrive("ana");
+  await typeAfter(ana, "", "Flash. ");
+  await ana.tab.laptop.stop();
+  idAtCluster = randomUUID();
+  const line = new Line();
+  const RETURNED = 24;
+  // The message ends with its list of such authors, which is empty.
+  const naming = (message: Uint8Array) =>
+    Buffer.concat([message.subarray(0, -1), Buffer.from("\x01\x04cleo"), Buffer.alloc(8)]);
+  const network: Network = (target, receiver) =>
+    renaming(line)(target, {
+      onMessage: (it) => receiver.onMessage(it[0] === RETURNED ? naming(it) : it),
+      onClosed: (reason) => receiver.onClosed(reason),
+    });
+
+  const { story } = await (await ana.machine.tab(line, { network })).open(id);
+
+  await until(() => expect(story.differsFromCluster).toBe(true));
+  expect([story.live, story.refusal?.retryable]).toEqual([false, false]);
+});
