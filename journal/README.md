@@ -557,6 +557,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A style, or a deleted column, split a table](bugs/editor/a-style-or-a-deleted-column-split-a-table.md)
 - [A suggested item lost its bullet](bugs/editor/a-suggested-item-lost-its-bullet.md)
 - [A suggested row kept its old columns](bugs/editor/a-suggested-row-kept-its-old-columns.md)
+- [A suggested row was refused for a figure above it](bugs/editor/a-suggested-row-was-refused-for-a-figure-above.md)
 - [A suggestion left the text in silence](bugs/editor/a-suggestion-left-the-text-in-silence.md)
 - [A suggestion lost its thread at each key](bugs/editor/a-suggestion-lost-its-thread.md)
 - [A suggestion that was typed away stayed drawn](bugs/editor/a-suggestion-that-was-typed-away-stayed-drawn.md)
@@ -1001,6 +1002,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Some checks could not fail](bugs/tests/checks-that-showed-nothing.md)
 - [Some expected failures were not among the known issues](bugs/tests/expected-failures-were-not-listed.md)
 - [The tests of a failover were loosened](bugs/tests/failover-tests-were-loosened.md)
+- [Firefox sometimes dialled before its penalty was counted](bugs/tests/firefox-dialled-before-its-penalty.md)
 - [Tests demanded five seconds beside the rest of the suite](bugs/tests/five-seconds-by-the-clock.md)
 - [Issuing tokens used up the wait for a cluster](bugs/tests/issuing-tokens-used-up-a-wait.md)
 - [Long web tests ran out of time on full processors](bugs/tests/long-web-tests-ran-out-of-time.md)

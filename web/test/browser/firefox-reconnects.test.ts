@@ -15,8 +15,8 @@ const portOf = (node: number) => Number(new URL(cluster.node(node).url).port);
 /** One address for the desk, whose connections can all be reset. */
 async function startBalancer() {
   const sockets = new Set<Socket>();
-  const reset = () => {
-    for (const socket of sockets) socket.destroy();
+  const reset = (first = 0) => {
+    for (const socket of [...sockets].slice(first)) socket.destroy();
   };
   const server = createServer((browser) => {
     const node = connect(portOf(0), "127.0.0.1");
@@ -25,7 +25,7 @@ async function startBalancer() {
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   onTestFinished(() => void server.close());
-  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, reset };
+  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, sockets, reset };
 }
 
 /** Firefox counts each socket that breaks as a failure, and after sixteen holds the next back for a minute. */
@@ -51,18 +51,23 @@ async function typeAfterAReset(hasProxy: boolean): Promise<void> {
     return { url };
   });
   await ana.type("Markets");
-  await ana.page.evaluate(
+  const firstOfOthers = balancer.sockets.size;
+  const others = await ana.page.evaluateHandle(
     async ({ url }, length) => {
       const open = async () => {
         const socket = new WebSocket(await url);
         await new Promise((resolve) => socket.addEventListener("open", resolve));
+        return { closed: new Promise((resolve) => socket.addEventListener("close", resolve)) };
       };
-      await Promise.all(Array.from({ length }, open));
+      return Promise.all(Array.from({ length }, open));
     },
     nextSend,
     SOCKETS_OF_EIGHT_TABS,
   );
 
+  // Theirs break first, or the page could dial again before Firefox has counted them.
+  balancer.reset(firstOfOthers);
+  await others.evaluate(async (all) => void (await Promise.all(all.map((it) => it.closed))));
   balancer.reset();
   await ana.type(" fall");
 

@@ -141,8 +141,9 @@ public final class TableCrossings {
                 .anyMatch(it -> crossings.workLeft < 0 || !crossings.isShownBySearch(then, it)));
   }
 
-  /// The steps on the headings, and each transaction's column steps if it has some in two rows. Any
-  /// others only pad or mend one row.
+  /// The first row's column steps, each transaction's column steps if it has some in two rows, and
+  /// the steps on the headings of a transaction that changes several rows. Any others only pad,
+  /// mend or reword one row.
   private List<Touch> changesOfColumns(Table table) {
     List<Touch> changes =
         spanningRows(
@@ -152,7 +153,14 @@ public final class TableCrossings {
               sortTabSteps(table, row, steps, new ArrayList<>());
               return steps;
             });
-    changes.addAll(onHeadings(table));
+    sortTabSteps(table, 0, changes, new ArrayList<>());
+    Set<Long> overSeveralRows =
+        spanningRows(table, row -> table.rows().get(row).inside).stream()
+            .map(it -> key(it.log(), it.last()))
+            .collect(Collectors.toSet());
+    onHeadings(table).stream()
+        .filter(it -> overSeveralRows.contains(key(it.log(), it.last())))
+        .forEach(changes::add);
     return changes;
   }
 

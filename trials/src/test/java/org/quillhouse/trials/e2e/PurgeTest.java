@@ -258,13 +258,17 @@ final class PurgeTest {
     int lines = 26_000;
     try (var site = LostSiteTest.small().start();
         var desk = new SignOffFixture(site, dir.resolve("laptops"))) {
-      var offline = new Replica();
-      Story ban = desk.laptop.open("ban").join();
-      ban.take(
-          IntStream.range(0, lines)
-              .<Edit>mapToObj(it -> offline.insert(new Author("eve", 7), it, "x", 700L * it))
-              .toList());
-      SignOffFixture.awaitSaved(ban);
+      // One user's changes make at most 1,024 lines.
+      for (int user = 0; user < lines / 1_000; user++) {
+        var author = new Author("user" + user, 7);
+        var offline = new Replica();
+        Story ban = desk.laptopOf(author.user(), "reporter").open("ban").join();
+        ban.take(
+            IntStream.range(0, 1_000)
+                .<Edit>mapToObj(it -> offline.insert(author, it, "x", 700L * it))
+                .toList());
+        SignOffFixture.awaitSaved(ban);
+      }
       var root = new ApiUser(site, site.node("n1"), site.token("root", "admin"));
       List<String> audit = changesIn(root);
       ApiUser.command(site, "archive", "ban");
