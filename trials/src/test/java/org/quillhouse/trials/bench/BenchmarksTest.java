@@ -96,6 +96,21 @@ final class BenchmarksTest {
         .anyMatch(row -> row.name().equals("desks: hot, seen p99") && row.median() > 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"light", "real"})
+  void withCaretsEveryPageEndsUpShowingTheOthersLastCarets(String laptops, @TempDir Path scratch) {
+    String line =
+        "bench election --case desks --desks 1 --carets --processes 2 --path-seconds 0 --scale 0.01"
+            + " --runs 1 --seconds 2 --warm-up 1 --json --laptops %s --dir %s --scratch %s"
+                .formatted(laptops, cluster.dir(), scratch);
+
+    BenchReport report =
+        JsonMapper.shared().readValue(Launcher.run(line.split(" ")).orThrow(), BenchReport.class);
+
+    assertThat(report.figures())
+        .anyMatch(row -> row.name().equals("desks: pages with wrong carets") && row.median() == 0);
+  }
+
   @Test
   void theSearchFindsTheMostThatIsHeldFromAboveOrBelow() {
     for (int from : List.of(250, 9_000)) {

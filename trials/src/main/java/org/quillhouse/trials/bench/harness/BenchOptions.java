@@ -66,6 +66,11 @@ public final class BenchOptions {
   public Laptops laptops = Laptops.REAL;
 
   @Option(
+      names = "--carets",
+      description = "Laptops send and get carets, as the editor's page does.")
+  public boolean carets;
+
+  @Option(
       names = "--processes",
       description =
           "Divides the laptops among this many processes here. Each needs two open files for a laptop (default: ${DEFAULT-VALUE}).")

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.Caret;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
@@ -60,6 +61,10 @@ final class LightCaret {
       run = runs.get(Math.min(runs.size() - 1, (int) (where * runs.size())));
     }
     hasJumped = true;
+  }
+
+  Caret place() {
+    return new Caret(run == null ? null : new Id(run.author(), run.to() - 1));
   }
 
   /// A backspace, or `letter` if nothing is known to be left of the caret.

@@ -70,6 +70,7 @@ public final class LightLaptop {
       unsubscribe();
       if (connection != null) {
         subscription = new LightSubscription(loop.clock, random, connection, this);
+        story.onSubscribed();
       }
     }
 
@@ -132,6 +133,7 @@ public final class LightLaptop {
 
   /// Its unsaved keys are still sent.
   public void close(LightStory story) {
+    story.onClosed();
     useOf(story).isOpen = false;
     releaseIfDone(useOf(story));
   }
@@ -153,6 +155,13 @@ public final class LightLaptop {
     LightSubscription subscription = useOf(story).subscription;
     if (subscription != null) {
       subscription.offer();
+    }
+  }
+
+  void announce(LightStory story, byte[] presenceBytes) {
+    LightSubscription subscription = useOf(story).subscription;
+    if (subscription != null) {
+      subscription.announce(presenceBytes);
     }
   }
 

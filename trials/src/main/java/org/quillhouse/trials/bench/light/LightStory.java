@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.protocol.Presence;
+import org.quillhouse.text.Caret;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.IdRange;
@@ -25,6 +27,8 @@ public final class LightStory {
   /// Made at the first key, so that a watcher does not pay for it.
   private @Nullable LightCaret caret;
 
+  private byte @Nullable [] presenceBytes;
+  private @Nullable PresenceListener presenceListener;
   private int savedKeys;
   private int firstKept;
   private Consumer<Edit> listener = _ -> {};
@@ -46,6 +50,17 @@ public final class LightStory {
     caret().moveTo(where);
   }
 
+  public Caret caretPlace() {
+    return caret().place();
+  }
+
+  /// Announces the user's presence, now and on each new subscription until the story is closed.
+  public void here(byte[] newPresenceBytes, PresenceListener next) {
+    presenceBytes = newPresenceBytes;
+    presenceListener = next;
+    laptop.announce(this, newPresenceBytes);
+  }
+
   public void press(char letter, boolean backspace) {
     Edit key = caret().press(typedKeys(), letter, backspace, System.currentTimeMillis() / 1000);
     tally.add(shared.stepOf(key));
@@ -60,6 +75,24 @@ public final class LightStory {
 
   public CopyDigest digest() {
     return tally.digest();
+  }
+
+  void onSubscribed() {
+    if (presenceBytes != null && presenceListener != null) {
+      presenceListener.onSubscribed();
+      laptop.announce(this, presenceBytes);
+    }
+  }
+
+  void onPresences(List<Presence> presences) {
+    if (presenceListener != null) {
+      presenceListener.onPresences(presences);
+    }
+  }
+
+  void onClosed() {
+    presenceBytes = null;
+    presenceListener = null;
   }
 
   Author author() {

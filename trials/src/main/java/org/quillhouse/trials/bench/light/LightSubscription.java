@@ -120,6 +120,10 @@ final class LightSubscription implements NodeConnection.Stream {
     }
   }
 
+  void announce(byte[] presenceBytes) {
+    connection.send(new Request.Here(number, presenceBytes));
+  }
+
   void end() {
     offerFromMillis = NEVER;
     connection.remove(number);
@@ -141,7 +145,8 @@ final class LightSubscription implements NodeConnection.Stream {
         elsewhereUntilMillis = clock.nowMillis() + ELSEWHERE_MILLIS;
         connection.failover().reviewNow();
       }
-      case Reply.Presences _, Reply.SignedOff _ -> {}
+      case Reply.Presences presences -> story.onPresences(presences.presences());
+      case Reply.SignedOff _ -> {}
       // Forks, restores and archivings are no part of any benchmark.
       default -> throw new IllegalStateException("a light laptop got " + reply);
     }

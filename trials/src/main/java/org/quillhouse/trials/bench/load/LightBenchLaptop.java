@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.Caret;
 import org.quillhouse.text.history.Version;
 import org.quillhouse.trials.bench.harness.AnswerCheck;
 import org.quillhouse.trials.bench.light.CopyDigest;
@@ -50,6 +51,8 @@ final class LightBenchLaptop extends BenchLaptop {
             laptop().close(story);
           }
           story = opened;
+          PageCarets carets = newCarets();
+          onOpened(carets, bytes -> opened.here(bytes, carets));
           return true;
         });
   }
@@ -62,6 +65,11 @@ final class LightBenchLaptop extends BenchLaptop {
   @Override
   void moveCaret(double where) {
     story().moveCaret(where);
+  }
+
+  @Override
+  Caret caret() {
+    return story().caretPlace();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.quillhouse.trials.bench.load;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.laptop.StoryWatcher;
+import org.quillhouse.sync.protocol.Presence;
+import org.quillhouse.text.Caret;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
@@ -19,6 +22,7 @@ import org.quillhouse.trials.bench.light.ArrivalLog;
 public final class RealBenchLaptop extends BenchLaptop {
   private @Nullable Laptop laptop;
   private @Nullable Story story;
+  private @Nullable PageCarets carets;
 
   public RealBenchLaptop(int number, boolean hot) {
     super(number, hot);
@@ -52,6 +56,8 @@ public final class RealBenchLaptop extends BenchLaptop {
             story.close();
           }
           story = opened;
+          carets = watcher.carets;
+          onOpened(watcher.carets, opened::here);
           return true;
         });
   }
@@ -64,6 +70,20 @@ public final class RealBenchLaptop extends BenchLaptop {
   @Override
   void moveCaret(double where) {
     story().moveCaret(Math.min(story().length(), (int) (where * (story().length() + 1))));
+  }
+
+  @Override
+  Caret caret() {
+    int position = story().caret();
+    return story().read(replica -> replica.caretAt(position));
+  }
+
+  @Override
+  public void onLink(@Nullable String next) {
+    super.onLink(next);
+    if (carets != null) {
+      carets.onSubscribed();
+    }
   }
 
   @Override
@@ -95,6 +115,7 @@ public final class RealBenchLaptop extends BenchLaptop {
 
   private final class SeenWatcher implements StoryWatcher {
     private final Function<Author, ArrivalLog> arrivals;
+    private final PageCarets carets = newCarets();
 
     /// False while the story catches up. Keys that arrive then were typed before it was opened
     /// here, and so are not timed.
@@ -129,6 +150,11 @@ public final class RealBenchLaptop extends BenchLaptop {
                   .onArrival(before.count(author), count, System.nanoTime(), node());
             }
           });
+    }
+
+    @Override
+    public void onPresences(List<Presence> presences) {
+      carets.onPresences(presences);
     }
 
     @Override

@@ -49,7 +49,7 @@ public final class Typist {
     dueNanos = fromNanos + about(pauseSeconds);
     leaveNanos = fromNanos + about(STAY_SECONDS);
     endNanos = toNanos;
-    benchLaptop.moveCaret(random.nextDouble());
+    benchLaptop.click(random.nextDouble());
     pressDueKeys();
   }
 
@@ -82,7 +82,7 @@ public final class Typist {
       boolean jumps = random.nextBoolean();
       double where = random.nextDouble();
       if (tally || jumps) {
-        benchLaptop.moveCaret(tally ? 1 : where);
+        benchLaptop.click(tally ? 1 : where);
       }
     }
     keysLeft--;
