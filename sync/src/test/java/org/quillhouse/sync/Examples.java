@@ -53,7 +53,7 @@ final class Examples {
     Class<?> type = (Class<?>) wanted;
     if (type == boolean.class) {
       return (variant >> flags++ & 1) == 1;
-    } else if (type == int.class) {
+    } else if (type == int.class || type == Integer.class) {
       return ++values;
     } else if (type == long.class || type == Long.class) {
       return (1L << 33) + ++values;

@@ -46,6 +46,9 @@ public sealed interface ClusterRequest extends Request.FromNode {
   /// @param laptops how many have it open on the sender
   record CountAudience(String story, int laptops) implements ClusterRequest {}
 
+  /// The homes of these shards should serve the story's crowd. It has no answer.
+  record ServeCrowd(String story, List<Integer> shards) implements ClusterRequest {}
+
   /// Asks for a [ClusterReply.StoryLoads]. The sender's own copy of the story does not load, or the
   /// one that it got in a range did not match its digest (R4).
   record CheckStory(String story) implements ClusterRequest {}

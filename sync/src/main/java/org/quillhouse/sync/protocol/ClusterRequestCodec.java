@@ -18,6 +18,7 @@ import org.quillhouse.sync.protocol.ClusterRequest.ListBucket;
 import org.quillhouse.sync.protocol.ClusterRequest.MakeWay;
 import org.quillhouse.sync.protocol.ClusterRequest.Note;
 import org.quillhouse.sync.protocol.ClusterRequest.Register;
+import org.quillhouse.sync.protocol.ClusterRequest.ServeCrowd;
 import org.quillhouse.sync.protocol.ClusterRequest.ShardDigest;
 import org.quillhouse.sync.protocol.ClusterRequest.TellClocks;
 import org.quillhouse.sync.protocol.ClusterRequest.TellSignedOff;
@@ -41,6 +42,7 @@ final class ClusterRequestCodec {
   private static final int NOTE = 41;
   private static final int COVER = 42;
   private static final int MAKE_WAY = 43;
+  private static final int SERVE_CROWD = 50;
   private static final int ASK_FOR_NEWS = 60;
   private static final int FETCH_RANGE = 70;
 
@@ -83,6 +85,11 @@ final class ClusterRequestCodec {
         out.writeByte(COUNT_AUDIENCE);
         out.writeString(story);
         out.writeVarint(laptops);
+      }
+      case ServeCrowd(String story, var shards) -> {
+        out.writeByte(SERVE_CROWD);
+        out.writeString(story);
+        writeList(out, shards, (to, shard) -> to.writeVarint(shard));
       }
       case ListBucket(int shard, int bucket) -> {
         begin(out, LIST_BUCKET, shard);
@@ -176,6 +183,7 @@ final class ClusterRequestCodec {
       case HANDOVER -> new Handover(readShard(in), in.readLong());
       case CHECK_STORY -> new CheckStory(in.readString());
       case COUNT_AUDIENCE -> new CountAudience(in.readString(), in.readInt());
+      case SERVE_CROWD -> new ServeCrowd(in.readString(), readList(in, ValueCodecs::readShard));
       case TELL_SIGNED_OFF -> new TellSignedOff(in.readString());
       default -> throw new MalformedException("unknown kind of request: " + tag);
     };

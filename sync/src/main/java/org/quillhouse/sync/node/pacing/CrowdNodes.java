@@ -1,15 +1,25 @@
 package org.quillhouse.sync.node.pacing;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.quillhouse.sync.Shards;
 
 /// Chooses the nodes that should serve a story's audience. Every node that follows a story pays for
 /// each of its keys, so their number follows the audience, and not the size of the cluster.
 ///
-/// They are the story's homes, and then the homes of the next shards. Whole triples are taken
-/// because a crowd's standbys are on the rest of each node's triple, which must follow the story
-/// anyway. All nodes work out the same list, and a larger audience's begins with a smaller one's.
+/// They are the homes of the story's shard and of some others. Whole triples are taken because a
+/// crowd's standbys are on the rest of each node's triple, which must follow the story anyway.
+///
+/// For less than a crowd, all nodes work out the same shards from the story's own. Crowds are too
+/// few for chance to spread them evenly. So the home that counts a crowd chooses its triples by a
+/// [CrowdBalance], and tells every node. For the node's thread.
 public final class CrowdNodes {
   /// Following a story that 150 people type in costs a node about as much as writing it to so many.
   public static final int LAPTOPS_A_NODE = 110;
@@ -21,18 +31,98 @@ public final class CrowdNodes {
   /// A story is a *crowd* from so many laptops on all nodes together.
   public static final int CROWD_LAPTOPS = 256;
 
-  private CrowdNodes() {}
+  private static final int REPEAT_MILLIS = 3_000;
 
-  /// O(shards) in a cluster that is too small to leave any node out.
-  ///
+  /// Long enough for another home to begin counting, and to repeat the same choice.
+  private static final int KEPT_MILLIS = 15_000;
+
+  /// @param shards the story's own is first
+  private record Choice(List<Integer> shards, long toldAtMillis) {}
+
+  private final Shards shards;
+  private final IntFunction<List<String>> homesOf;
+  private final Map<String, Choice> choices = new HashMap<>();
+
   /// @param homesOf gives a shard's homes, by its index
-  public static List<String> of(
-      int laptops, int shard, int shards, IntFunction<List<String>> homesOf) {
-    int needed = Math.max(LEAST_NODES, Math.ceilDiv(laptops, LAPTOPS_A_NODE));
-    var nodes = new LinkedHashSet<String>();
-    for (int next = 0; next < shards && nodes.size() < needed; next++) {
-      nodes.addAll(homesOf.apply((shard + next) % shards));
+  public CrowdNodes(Shards shards, IntFunction<List<String>> homesOf) {
+    this.shards = shards;
+    this.homesOf = homesOf;
+  }
+
+  /// Empty for a crowd whose choice has not been heard yet. O(shards) in a cluster that is too
+  /// small to leave any node out.
+  public List<String> of(String story, int laptops, long nowMillis) {
+    forgetOld(nowMillis);
+    Choice choice = choices.get(story);
+    if (choice == null && laptops >= CROWD_LAPTOPS) {
+      return List.of();
     }
-    return List.copyOf(nodes);
+    return List.copyOf(
+        CrowdBalance.nodesOf(choice == null ? byChance(story) : choice.shards(), homesOf));
+  }
+
+  /// The home that counts the story's audience has told of its choice.
+  public void onChosen(String story, List<Integer> chosen, long nowMillis) {
+    forgetOld(nowMillis);
+    choices.put(story, new Choice(chosen, nowMillis));
+  }
+
+  /// For the home that counts the story's audience, each second. O(shards) for a crowd.
+  ///
+  /// @param laptops may be [AudienceCensus#UNKNOWN]
+  /// @return the shards whose homes should serve it, if all nodes are to be told of them now
+  public Optional<List<Integer>> choose(
+      String story, int laptops, Predicate<String> isAnswering, long nowMillis) {
+    forgetOld(nowMillis);
+    Choice last = choices.get(story);
+    boolean isUnknown = laptops == AudienceCensus.UNKNOWN;
+    if (last == null
+        ? laptops < CROWD_LAPTOPS
+        : !isUnknown && laptops <= HomeAffinity.MAX_LAPTOPS_ON_HOME) {
+      return Optional.empty();
+    }
+    List<Integer> chosen = last == null ? byChance(story) : last.shards();
+    if (!isUnknown) {
+      var all = new TreeMap<String, List<Integer>>();
+      choices.forEach((each, choice) -> all.put(each, choice.shards()));
+      all.put(story, chosen);
+      var balance = new CrowdBalance(all, shards.count(), homesOf, isAnswering);
+      // The margin keeps an audience that hovers at a limit from filling and emptying a triple.
+      balance.resize(story, nodesFor(laptops), nodesFor(laptops + laptops / 5));
+      chosen = balance.evenOut(story);
+    }
+    if (last != null
+        && chosen.equals(last.shards())
+        && nowMillis < last.toldAtMillis() + REPEAT_MILLIS) {
+      return Optional.empty();
+    }
+    choices.put(story, new Choice(chosen, nowMillis));
+    return Optional.of(chosen);
+  }
+
+  private static int nodesFor(int laptops) {
+    return Math.max(LEAST_NODES, Math.ceilDiv(laptops, LAPTOPS_A_NODE));
+  }
+
+  private void forgetOld(long nowMillis) {
+    choices.values().removeIf(choice -> nowMillis >= choice.toldAtMillis() + KEPT_MILLIS);
+  }
+
+  private List<Integer> byChance(String story) {
+    var chosen = new ArrayList<Integer>();
+    var nodes = new LinkedHashSet<String>();
+    for (int turn = 0; turn < shards.count() && nodes.size() < LEAST_NODES; turn++) {
+      int shard = shardAt(story, turn);
+      if (nodes.addAll(homesOf.apply(shard))) {
+        chosen.add(shard);
+      }
+    }
+    return chosen;
+  }
+
+  /// Neighbouring shards are mostly on the same few triples, so this steps by the golden ratio. The
+  /// step is odd, and so reaches every shard.
+  private int shardAt(String story, int turn) {
+    return (shards.of(story) + turn * ((int) (0.618 * shards.count()) | 1)) % shards.count();
   }
 }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import org.quillhouse.sync.Member;
 import org.quillhouse.sync.node.cluster.Cluster;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.pacing.AudienceCensus;
@@ -13,6 +14,8 @@ import org.quillhouse.sync.node.pacing.HomeAffinity;
 import org.quillhouse.sync.node.serving.Audience;
 import org.quillhouse.sync.node.serving.LaptopSubscriber;
 import org.quillhouse.sync.node.serving.Steering;
+import org.quillhouse.sync.protocol.ClusterRequest.ServeCrowd;
+import org.quillhouse.text.codec.MalformedException;
 
 /// Steers the laptops of a story that has too many for [HomeAffinity]. There are three rules:
 ///
@@ -26,7 +29,7 @@ import org.quillhouse.sync.node.serving.Steering;
 /// loads the story and waits for a read quorum, and a slow answer moves nobody. So laptops move
 /// only to a node that can serve them at once, and nobody moves while the cluster is overloaded.
 /// For the node's thread.
-final class AudienceSpreader {
+public final class AudienceSpreader {
   private static final int LEAST_ON_GUEST = 24;
 
   /// Well above what [HomeAffinity] gathers on a home, so that the two do not undo each other.
@@ -42,11 +45,22 @@ final class AudienceSpreader {
   private final NodeContext context;
   private final Cluster cluster;
   private final StoryCache stories;
+  private final CrowdNodes crowdNodes;
 
   AudienceSpreader(NodeContext context, Cluster cluster, StoryCache stories) {
     this.context = context;
     this.cluster = cluster;
     this.stories = stories;
+    crowdNodes =
+        new CrowdNodes(context.shards(), shard -> cluster.shard(shard).placement().names());
+  }
+
+  public void onChosen(ServeCrowd choice) {
+    if (choice.shards().isEmpty()
+        || !choice.shards().stream().allMatch(context.shards()::contains)) {
+      throw new MalformedException("a crowd on no shard of this cluster");
+    }
+    crowdNodes.onChosen(choice.story(), choice.shards(), now());
   }
 
   void sweep(HostedStory story) {
@@ -59,6 +73,7 @@ final class AudienceSpreader {
     String keeper = keeperOf(story);
     if (keeper.equals(context.name())) {
       audience.census().keep(here, now());
+      chooseNodes(story);
     }
     if (!isLarge) {
       return;
@@ -81,6 +96,19 @@ final class AudienceSpreader {
             }
           });
     }
+  }
+
+  private void chooseNodes(HostedStory story) {
+    int total = story.audience().census().total(now());
+    crowdNodes
+        .choose(story.id(), total, this::isAnswering, now())
+        .ifPresent(shards -> {
+          for (Member member : cluster.peers().members()) {
+            if (!member.name().equals(context.name())) {
+              cluster.peer(member.name()).send(new ServeCrowd(story.id(), shards));
+            }
+          }
+        });
   }
 
   /// The nodes that this one might pass laptops to. Homes are there twice if typists should go.
@@ -117,7 +145,7 @@ final class AudienceSpreader {
   private void pass(String id, String other, int theirs) {
     HostedStory story = stories.find(id);
     int total = story == null ? AudienceCensus.UNKNOWN : story.audience().census().total(now());
-    if (story == null || total == AudienceCensus.UNKNOWN) {
+    if (story == null || total == AudienceCensus.UNKNOWN || crowdNodes(story, total).isEmpty()) {
       return;
     }
     // A story in which most people type must not all end up on three nodes.
@@ -162,17 +190,12 @@ final class AudienceSpreader {
     chosen.subList(0, Math.clamp(most, 0, chosen.size())).forEach(laptop -> laptop.steerTo(node));
   }
 
-  /// The margin keeps an audience that hovers at a limit from filling and emptying the last triple.
   private boolean isOutside(HostedStory story, int total) {
-    return !crowdNodes(story, total + total / 5).contains(context.name());
+    return !crowdNodes(story, total).contains(context.name());
   }
 
   private List<String> crowdNodes(HostedStory story, int total) {
-    return CrowdNodes.of(
-        total,
-        context.shards().of(story.id()),
-        context.shards().count(),
-        shard -> cluster.shard(shard).placement().names());
+    return crowdNodes.of(story.id(), total, now());
   }
 
   private List<String> homesOf(HostedStory story) {
@@ -182,12 +205,11 @@ final class AudienceSpreader {
   /// The first home that answers.
   private String keeperOf(HostedStory story) {
     List<String> homes = homesOf(story);
-    for (String home : homes) {
-      if (home.equals(context.name()) || cluster.peer(home).isAnswering()) {
-        return home;
-      }
-    }
-    return homes.getFirst();
+    return homes.stream().filter(this::isAnswering).findFirst().orElse(homes.getFirst());
+  }
+
+  private boolean isAnswering(String node) {
+    return node.equals(context.name()) || cluster.peer(node).isAnswering();
   }
 
   private long now() {

@@ -1,0 +1,40 @@
+# A crowd gets the triples that serve the fewest others
+
+The home that counts a crowd chooses its triples, by how many other crowds each serves, and tells every node. With ten crowds of 1,350 on 30 simulated nodes, a node follows 4 to 6 of them, where it followed 0 to 10.
+
+## The problem
+
+[Under ten desks](../runs/where-the-time-goes.md), twelve nodes had twice the packets of the others. A crowd took the homes of the shards after its own.
+But the first triples of a cluster hold long runs of shards, and the last four hold those between the runs. So nearly every crowd walked to the end of a run, and took those four.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| A hash of the story chooses | It needs no message. But ten crowds that each take half of the triples give a triple 5 ± 1.6, so the busiest would have 7 or 8. This is worked out, and was not run. It is kept for audiences under 256, which are many. |
+| Every node works out all crowds' triples from one table | One crowd that begins or ends could move all the others, and each move is a download of a big story. Not built. |
+| Each crowd's home takes the emptiest triples, each second | Built first, and **it never settled**. Nodes that start together sweep in the same few milliseconds, so all ten homes took the same two triples, and left them together a second later. |
+| **The same, after working out what the crowds before it will do** | Chosen. A change must be a gain both with and without theirs, so the choices come to an end whether the homes act together or in turn. |
+
+A crowd leaves a triple only for one with two crowds fewer, and never for one with a node that does not answer. So a rack's failure changes no choice.
+The message is repeated every 3 s and kept for 15, and the next home carries on with the same choice if the first fails. It is only advice, so a lost one costs time and nothing else.
+
+## The counts
+
+`EvenCrowdsTest` opens ten stories through any of 30 nodes, all at once. The second pair of rows is with `-Dcrowd.laptops=1350 -Dcrowd.seconds=60`.
+
+| Laptops in a crowd | Triples | Fewest stories on a node | Most | Moves | Subscriptions between nodes |
+| --: | --- | --: | --: | --: | --: |
+| 300 | The next shards' | 0 | 9 | 2,461 | 870 |
+| 300 | The emptiest, in the version that never settled | 1 | 10 | 3,230 | 888 |
+| 300 | Chosen | 2 | 4 | 2,480 | 870 |
+| 1,350 | The next shards' | 0 | 10 | 10,280 | 870 |
+| 1,350 | Chosen | 4 | 6 | 12,550 | 870 |
+
+870 is one subscription from every node to each other home, which the laptops' first landing causes. So no node fetched a story twice. The price is a fifth more moves while the crowds form.
+
+## Fewer followers
+
+Nine nodes for each crowd, and not fifteen, would spare a node about 1,350 of its 8,000 edits a second, and would put fewer machines in the way of a crowd's last reader.
+Those edits come in batches, though, and the packets to laptops would stay the same. A crowd that is alone would have 150 writes in each batch where it has 90.
+We left the 110 laptops a node as they were, and did not time this.
