@@ -62,9 +62,7 @@ Before it looked for any tab first, the story with none cost 830 to 900 ms.
 ## What it does not do
 
 - An editor can check a wrong table. Her check of a card counts too, if it names both steps.
-- A cut and paste, or an archiving, leaves the history behind, so the copy counts as its writer's own.
-- A row that a paragraph has cut off from its table is judged as a table of its own. So a change of columns that it missed can go unrefused. Seed 55,287 was the first of the oracle to show that, with three writers and a later edit. It is [a known issue](../../docs/known-issues.md#merges-that-read-wrongly).
-  Judging nearby tables together would find it, but would stop every two people who work in neighbouring tables. We did not try that.
+- Split, moved and archived tables have [rules of their own](a-crossing-follows-its-table.md).
 - Words that land beyond more than 30 new paragraphs are not found.
 - A table of one column has no tabs, and counts as prose. A paragraph with a tab in it counts as a table.
 - The refusal is a 409 and never a 422, since the ledger keeps a 422 for good. The page adds the check to the version that the editor read, so later typing cannot starve her. It does not send by itself, so she can also release a robot's table without sending it.

@@ -1,5 +1,7 @@
+import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import { afterEach, expect, test } from "vitest";
+import { LAUNCHER } from "./support/cluster";
 import { cluster, forgive, savedText, story, tokenOf } from "./support/fixtures";
 import { clickCell, command, copied, hasRows, twoWithRows } from "./support/spreadsheet";
 import type { Tab } from "./support/tab";
@@ -10,18 +12,19 @@ afterEach(() => forgive(/inline style|status of 409/));
 
 const ROWS = "Party|Votes|Seats\nLab|12,400|31\nCon|9,850|22\nLib|4,120|8";
 
-function ask(path: string, body?: object): Promise<Response> {
-  return fetch(`${cluster.node(2).url}/api/stories/${story}${path}`, {
+function ask(path: string, body?: object, id = story): Promise<Response> {
+  return fetch(`${cluster.node(2).url}/api/stories/${id}${path}`, {
     headers: { Authorization: `Bearer ${tokenOf("cleo")}`, "Content-Type": "application/json" },
     ...(body && { method: "POST", body: JSON.stringify(body) }),
   });
 }
 
 /** A script's release of the story as it is saved now. */
-async function release() {
-  const { version, text } = await (await ask("/proof")).json();
-  const sha256 = createHash("sha256").update(text).digest("hex");
-  const words = { version, from: 0, to: [...text].length, sha256 };
+async function release(id = story, opening = "") {
+  const { version, text } = await (await ask("/proof", undefined, id)).json();
+  const from = text.indexOf(opening);
+  const sha256 = createHash("sha256").update(text.slice(from)).digest("hex");
+  const words = { version, from, to: [...text].length, sha256 };
   return { kind: "release", signedAt: new Date().toISOString(), words };
 }
 
@@ -71,6 +74,49 @@ test.each<[string, Deed, Deed]>([
   expect(answer.status).toBe(409);
   expect((await answer.json()).tables).toMatchObject([{ from: 0, check: expect.any(Array) }]);
   expect((await (await ask("/sign-offs")).json()).signOffs).toEqual([]);
+});
+
+async function checkAndSend(tab: Tab) {
+  await tab.read();
+  await tab.button(/^Wire/).click();
+  await tab.button("Sign off…").click();
+  await dialogOf(tab).getByLabel("Send as it reads").check();
+  await tab.button("Send to the wire").click();
+  await tab.button("The table is right").click();
+  await tab.read();
+  await send(tab);
+}
+
+test("a table that merged wrongly waits for its check in the story that replaces an archived one", async () => {
+  const [ana] = await crossed(addingRef, addingColumn);
+  const archive = (id: string) =>
+    execFileSync(LAUNCHER, ["archive", id, "--dir", cluster.dir], { stdio: "pipe" })
+      .toString()
+      .trim();
+
+  const next = archive(archive(story));
+
+  const answer = await ask("/sign-offs", await release(next), next);
+  expect(answer.status).toBe(409);
+  expect((await answer.json()).tables).toMatchObject([{ from: 0 }]);
+  await ana.page.waitForURL(`**/stories/${next}`);
+  await ana.says("Saved");
+  await checkAndSend(ana);
+  expect((await (await ask("/sign-offs", undefined, next)).json()).signOffs).toHaveLength(1);
+});
+
+test("a table that merged wrongly cannot be sent as an excerpt once it is cut and pasted below", async () => {
+  const [ana] = await crossed(addingRef, addingColumn);
+  await ana.read();
+  await ana.press("Control+a");
+  await ana.press("Control+x");
+  await ana.type("One\nTwo\nThree\n");
+  await ana.press("Control+v");
+  await expect.poll(savedText).toMatch(/Three\n+Party.*Lib/s);
+
+  const answer = await ask("/sign-offs", await release(story, "Party"));
+
+  expect(answer.status).toBe(409);
 });
 
 test("a digit stays out of a new row, and the table goes out with no check", async () => {

@@ -5,26 +5,28 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.quillhouse.text.CopiedRows.Doubt;
+import org.quillhouse.text.TableChecks.StepSet;
+import org.quillhouse.text.TableSteps.Block;
 import org.quillhouse.text.TableSteps.Line;
-import org.quillhouse.text.TableSteps.Table;
 import org.quillhouse.text.TableSteps.Touch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.history.AuthorLog;
-import org.quillhouse.text.history.StampSearch;
 
 /// Finds the tables that may have merged wrongly, and that no editor has read since. A table is
 /// only lines and tabs, so edits that are each right can leave a figure in another cell. This asks
-/// who was unaware of whom, and never what they meant. [TableSteps] defines lines, rows and tables.
+/// who was unaware of whom, and never what they meant. [TableSteps] defines lines and rows, and
+/// [Table] which rows belong together.
 ///
 /// 1. Two steps are *unaware* if their authors differ, and stamps show neither to have had the
 ///    other. Each is judged by the last step of its transaction.
@@ -37,6 +39,8 @@ import org.quillhouse.text.history.StampSearch;
 ///    - One is in a paragraph beside the table, and had seen none of the line breaks between the
 ///      two. The other is on one of those.
 /// 4. A crossing is *settled* if the checks of one author name both steps.
+/// 5. Rows that were [carried][Carried] or [copied][CopiedRows] out of a table with a crossing need
+///    a check of their own.
 ///
 /// The search is bounded. A table that it cannot finish is reported with all its steps, and needs
 /// no search once they are checked. See journal/decisions/crossed-tables-wait-for-an-editor.md.
@@ -52,8 +56,14 @@ public final class TableCrossings {
           .thenComparing(it -> it.log.author)
           .thenComparingInt(it -> it.last);
 
+  /// What an annotation says about tables.
+  public sealed interface Note {}
+
   /// Says that an editor has read what these steps did.
-  public record Check(Author by, List<IdRange> steps) {}
+  public record Check(Author by, List<IdRange> steps) implements Note {}
+
+  /// Says that these steps wrote a table that had an unsettled crossing in an archived story.
+  public record Carried(List<IdRange> steps) implements Note {}
 
   /// A table by its positions, and the steps for one author to check: those that crossed, and those
   /// that nobody has checked.
@@ -81,48 +91,80 @@ public final class TableCrossings {
     }
   }
 
-  private final StampSearch search;
+  /// What the search of one table found.
+  private static final class Found {
+    final Set<Action> unsettled = new LinkedHashSet<>();
 
-  /// By the author of the steps, and then by the author of the checks.
-  private final Map<Author, Map<Author, StepSet>> checked = new HashMap<>();
+    /// Those that may have crossed, and were checked.
+    final Set<Action> settled = new LinkedHashSet<>();
+
+    /// The paragraphs that have words which were meant for the table.
+    final List<Line> strays = new ArrayList<>();
+
+    boolean isComplete;
+
+    void add(Action one, Action other) {
+      (areSettled(one, other) ? settled : unsettled).addAll(List.of(one, other));
+    }
+  }
+
+  private final Sight sight;
+  private final TableChecks checks;
+  private final Map<Author, StepSet> carried = new HashMap<>();
+  private final Map<Table, Found> searched = new HashMap<>();
 
   /// For the last step of each action of the table at hand, the number of its *chain*, in which
   /// each has seen the one before. That spares a search through a robot's every write.
   private final Map<Long, Integer> chains = new HashMap<>();
 
-  private long workLeft;
-
-  private TableCrossings(TextSnapshot story, List<Check> checks, long work) {
-    search = new StampSearch(story.frozenLogs(), story.stamps());
-    workLeft = work;
-    for (Check check : checks) {
-      if (check.steps.stream().allMatch(it -> it.to() <= story.version().count(it.author()))) {
-        for (IdRange steps : check.steps) {
-          checked
-              .computeIfAbsent(steps.author(), _ -> new HashMap<>())
-              .computeIfAbsent(check.by, _ -> new StepSet())
-              .add(steps.from(), steps.to());
+  private TableCrossings(TextSnapshot story, List<? extends Note> notes, long work) {
+    sight = new Sight(story, work);
+    List<Check> counted = new ArrayList<>();
+    for (Note note : notes) {
+      switch (note) {
+        case Check check -> {
+          if (check.steps.stream().allMatch(it -> it.to() <= story.version().count(it.author()))) {
+            counted.add(check);
+          }
         }
+        case Carried(List<IdRange> steps) ->
+            steps.forEach(it ->
+                carried.computeIfAbsent(it.author(), _ -> new StepSet()).add(it.from(), it.to()));
       }
     }
+    checks = new TableChecks(counted);
   }
 
   /// Those of the tables that the body's range touches which have a crossing that is not settled.
   ///
-  /// @param checks the editors' checks in this version. One that names a later step does not count.
+  /// @param notes those in this version. A check that names a later step does not count.
   public static List<Unsettled> in(
-      TextSnapshot story, int from, int to, Supplier<List<Check>> checks) {
-    return in(story, from, to, checks, WORK);
+      TextSnapshot story, int from, int to, Supplier<List<? extends Note>> notes) {
+    return in(story, from, to, notes, WORK);
   }
 
   static List<Unsettled> in(
-      TextSnapshot story, int from, int to, Supplier<List<Check>> checks, long work) {
-    List<Table> tables = TableSteps.touching(story, from, to);
-    if (tables.isEmpty()) {
+      TextSnapshot story, int from, int to, Supplier<List<? extends Note>> notes, long work) {
+    TableSteps.Layout layout = TableSteps.around(story, from, to);
+    if (layout.blocks().isEmpty()) {
       return List.of();
     }
-    var crossings = new TableCrossings(story, checks.get(), work);
-    return tables.stream().map(crossings::judge).filter(it -> !it.steps.isEmpty()).toList();
+    var crossings = new TableCrossings(story, notes.get(), work);
+    List<Table> tables = Table.in(layout, new Sight(story, WORK));
+    List<Table> open =
+        tables.stream()
+            .filter(it -> it.touches(from, to) && crossings.checks.checkersOf(allOf(it)).isEmpty())
+            .toList();
+    // These get the work first, since any other matters only if it was copied.
+    open.forEach(crossings::search);
+    Map<Table, List<Touch>> copies =
+        open.isEmpty() || tables.size() == 1
+            ? Map.of()
+            : CopiedRows.in(tables, crossings::doubtsIn, crossings.checks, new Sight(story, WORK));
+    return open.stream()
+        .map(it -> crossings.judge(it, copies.getOrDefault(it, List.of())))
+        .filter(it -> !it.steps.isEmpty())
+        .toList();
   }
 
   /// Whether a table that the range touches has a change of columns which the author of `step` had
@@ -131,48 +173,48 @@ public final class TableCrossings {
     var crossings = new TableCrossings(story, List.of(), WORK);
     List<Touch> columnSteps =
         TableSteps.touching(story, from, to).stream()
-            .flatMap(table -> crossings.changesOfColumns(table).stream())
+            .flatMap(block -> crossings.changesOfColumns(block).stream())
             .toList();
     return story.frozenLogs().stream()
         .filter(log -> log.author.equals(step.author()) && step.number() < log.count())
-        .map(log -> new Action(log, step.number(), crossings.search.lamport(log, step.number())))
+        .map(log -> new Action(log, step.number(), crossings.sight.lamport(log, step.number())))
         .anyMatch(then ->
             crossings.inOrder(columnSteps, List.of()).stream()
-                .anyMatch(it -> crossings.workLeft < 0 || !crossings.isShownBySearch(then, it)));
+                .anyMatch(it -> crossings.sight.isSpent() || !crossings.isShownBySearch(then, it)));
   }
 
   /// The first row's column steps, each transaction's column steps if it has some in two rows, and
   /// the steps on the headings of a transaction that changes several rows. Any others only pad,
   /// mend or reword one row.
-  private List<Touch> changesOfColumns(Table table) {
+  private List<Touch> changesOfColumns(Block block) {
     List<Touch> changes =
         spanningRows(
-            table,
+            block.rows(),
             row -> {
               List<Touch> steps = new ArrayList<>();
-              sortTabSteps(table, row, steps, new ArrayList<>());
+              sortTabSteps(block, row, steps, new ArrayList<>());
               return steps;
             });
-    sortTabSteps(table, 0, changes, new ArrayList<>());
+    sortTabSteps(block, 0, changes, new ArrayList<>());
     Set<Long> overSeveralRows =
-        spanningRows(table, row -> table.rows().get(row).inside).stream()
+        spanningRows(block.rows(), row -> block.rows().get(row).inside).stream()
             .map(it -> key(it.log(), it.last()))
             .collect(Collectors.toSet());
-    onHeadings(table).stream()
+    onHeadings(block).stream()
         .filter(it -> overSeveralRows.contains(key(it.log(), it.last())))
         .forEach(changes::add);
     return changes;
   }
 
   /// The steps in each row that is older than all those above it.
-  private List<Touch> onHeadings(Table table) {
+  private List<Touch> onHeadings(Block block) {
     List<Touch> steps = new ArrayList<>();
     int oldest = Integer.MAX_VALUE;
-    for (Line row : table.rows()) {
+    for (Line row : block.rows()) {
       int made =
           row.inside.stream()
               .filter(Touch::isOnTab)
-              .mapToInt(it -> search.lamport(it.log(), it.last()))
+              .mapToInt(it -> sight.lamport(it.log(), it.last()))
               .min()
               .orElseThrow();
       if (made < oldest) {
@@ -184,10 +226,10 @@ public final class TableCrossings {
   }
 
   /// Those of each row's steps whose transaction has such a step in an earlier row too.
-  private static List<Touch> spanningRows(Table table, IntFunction<List<Touch>> stepsOfRow) {
+  private static List<Touch> spanningRows(List<Line> rows, IntFunction<List<Touch>> stepsOfRow) {
     List<Touch> spanning = new ArrayList<>();
     Map<Long, Integer> firstRows = new HashMap<>();
-    for (int row = 0; row < table.rows().size(); row++) {
+    for (int row = 0; row < rows.size(); row++) {
       for (Touch touch : stepsOfRow.apply(row)) {
         if (firstRows.merge(key(touch.log(), touch.last()), row, Math::min) < row) {
           spanning.add(touch);
@@ -197,60 +239,87 @@ public final class TableCrossings {
     return spanning;
   }
 
-  private Unsettled judge(Table table) {
-    List<Touch> all = table.lines().flatMap(TableCrossings::stepsOf).toList();
-    if (!checkersOf(all).isEmpty()) {
-      return new Unsettled(table.from(), table.to(), List.of());
-    }
-    workLeft += (long) WORK_A_TOUCH * all.size();
-    findChains(all);
-    Set<Action> crossed = new HashSet<>();
-    List<Touch> onTabs = new ArrayList<>();
-    List<Touch> columnSteps = new ArrayList<>();
-    for (int row = 0; row < table.rows().size(); row++) {
-      cross(stepsOf(table.rows().get(row)).toList(), List.of(), crossed);
-      sortTabSteps(table, row, columnSteps, onTabs);
-    }
-    columnSteps.addAll(spanningRows(table, row -> table.rows().get(row).inside));
-    cross(columnSteps, onTabs, crossed);
-    cross(
-        onHeadings(table),
-        table.rows().stream().flatMap(TableCrossings::stepsOf).toList(),
-        crossed);
-    List<Line> shown = new ArrayList<>(table.rows());
-    // The line break on a paragraph's near side opens that paragraph, or else the next line.
-    List<Line> nextLines = new ArrayList<>(table.above());
-    nextLines.addFirst(table.rows().getFirst());
-    crossBeyond(table.above(), nextLines, crossed, shown);
-    crossBeyond(table.below(), table.below(), crossed, shown);
-    if (workLeft < 0) {
-      return new Unsettled(
-          table.above().getLast().from, table.below().getLast().to, joined(all.stream()));
-    }
-    int from = shown.stream().mapToInt(line -> line.from).min().orElseThrow();
-    int to = shown.stream().mapToInt(line -> line.to).max().orElseThrow();
-    // The editor reads the whole table, so her check closes its cards too.
-    Stream<Touch> unread =
-        table.rows().stream()
-            .flatMap(TableCrossings::stepsOf)
-            .filter(it -> !crossed.isEmpty() && checkersOf(List.of(it)).isEmpty());
-    return new Unsettled(
-        from,
-        to,
-        joined(Stream.concat(unread, crossed.stream().flatMap(it -> it.touches.stream()))));
+  private static List<Touch> allOf(Table table) {
+    return table.lines().flatMap(Line::steps).toList();
   }
 
-  private static Stream<Touch> stepsOf(Line row) {
-    return Stream.concat(row.opening.stream(), row.inside.stream());
+  private Found search(Table table) {
+    return searched.computeIfAbsent(table, this::searchAnew);
+  }
+
+  private Found searchAnew(Table table) {
+    List<Touch> all = allOf(table);
+    sight.spend((long) -WORK_A_TOUCH * all.size());
+    findChains(all);
+    var found = new Found();
+    List<Touch> onTabs = new ArrayList<>();
+    List<Touch> columnSteps = new ArrayList<>();
+    List<Touch> headings = new ArrayList<>();
+    for (Block block : table.blocks) {
+      for (int row = 0; row < block.rows().size(); row++) {
+        cross(block.rows().get(row).steps().toList(), List.of(), found);
+        sortTabSteps(block, row, columnSteps, onTabs);
+      }
+      headings.addAll(onHeadings(block));
+      // The line break on a paragraph's near side opens that paragraph, or else the next line.
+      List<Line> nextLines = new ArrayList<>(block.above());
+      nextLines.addFirst(block.rows().getFirst());
+      crossBeyond(block.above(), nextLines, found);
+      crossBeyond(block.below(), block.below(), found);
+    }
+    columnSteps.addAll(spanningRows(table.rows, row -> table.rows.get(row).inside));
+    cross(columnSteps, onTabs, found);
+    cross(headings, table.steps().toList(), found);
+    found.isComplete = !sight.isSpent();
+    return found;
+  }
+
+  private Stream<Touch> carriedInto(Table table) {
+    return table
+        .steps()
+        .filter(it -> {
+          StepSet steps = carried.get(it.log().author);
+          return steps != null && steps.has(it.from(), it.to());
+        });
+  }
+
+  private List<Doubt> doubtsIn(Table table) {
+    Found found = search(table);
+    return Stream.of(
+            found.unsettled.stream().map(it -> new Doubt(it.touches, true)),
+            found.settled.stream().map(it -> new Doubt(it.touches, false)),
+            (found.isComplete ? carriedInto(table) : table.steps())
+                .map(it -> new Doubt(List.of(it), false)))
+        .flatMap(it -> it)
+        .toList();
+  }
+
+  private Unsettled judge(Table table, List<Touch> copied) {
+    Found found = search(table);
+    if (!found.isComplete) {
+      return new Unsettled(
+          table.blocks.getFirst().above().getLast().from,
+          table.blocks.getLast().below().getLast().to,
+          TableChecks.naming(allOf(table).stream()));
+    }
+    List<Line> shown = Stream.concat(table.rows.stream(), found.strays.stream()).toList();
+    int from = shown.stream().mapToInt(line -> line.from).min().orElseThrow();
+    int to = shown.stream().mapToInt(line -> line.to).max().orElseThrow();
+    if (found.unsettled.isEmpty()
+        && Stream.concat(copied.stream(), carriedInto(table)).noneMatch(checks::lack)) {
+      return new Unsettled(from, to, List.of());
+    }
+    // The editor reads the whole table, so her check closes its cards too.
+    Stream<Touch> unread = table.steps().filter(checks::lack);
+    Stream<Touch> crossed = found.unsettled.stream().flatMap(it -> it.touches.stream());
+    return new Unsettled(from, to, TableChecks.naming(Stream.concat(unread, crossed)));
   }
 
   private static void sortTabSteps(
-      Table table, int index, List<Touch> columnSteps, List<Touch> otherSteps) {
-    Line row = table.rows().get(index);
-    Line next =
-        index + 1 < table.rows().size() ? table.rows().get(index + 1) : table.below().getFirst();
+      Block block, int index, List<Touch> columnSteps, List<Touch> otherSteps) {
+    Line row = block.rows().get(index);
     Set<Long> onBreaks =
-        Stream.concat(stepsOf(row), next.opening.stream())
+        Stream.concat(row.steps(), block.after(index).opening.stream())
             .filter(it -> it.isOnBreak() && it.transaction() >= 0)
             .map(it -> key(it.log(), it.transaction()))
             .collect(Collectors.toSet());
@@ -266,29 +335,33 @@ public final class TableCrossings {
   /// A cell's words that land beyond a colleague's new paragraphs leave no step in their row.
   ///
   /// @param opened for each paragraph, the line that the break on its near side opens
-  /// @param shown takes the paragraphs that have such words
-  private void crossBeyond(
-      List<Line> paragraphs, List<Line> opened, Set<Action> crossed, List<Line> shown) {
+  private void crossBeyond(List<Line> paragraphs, List<Line> opened, Found found) {
     List<Action> breaks = new ArrayList<>();
     for (int index = 0; index < paragraphs.size(); index++) {
       breaks.addAll(actionsOf(opened.get(index).opening, List.of()));
+      if (paragraphs.get(index).isRow) {
+        continue;
+      }
       for (Action words : actionsOf(paragraphs.get(index).inside, List.of())) {
         // Words that were typed in sight of any of those breaks were meant for their side of it.
-        if (--workLeft < 0 || breaks.reversed().stream().anyMatch(it -> hadSeen(words, it))) {
+        if (!sight.spend(1) || breaks.reversed().stream().anyMatch(it -> hadSeen(words, it))) {
           continue;
         }
         for (Action lineBreak : breaks) {
-          if (!areSettled(words, lineBreak) && !hadSeen(lineBreak, words)) {
-            crossed.addAll(List.of(words, lineBreak));
-            shown.add(paragraphs.get(index));
+          boolean isSettled = areSettled(words, lineBreak);
+          if (!(isSettled ? areChained(lineBreak, words) : hadSeen(lineBreak, words))) {
+            found.add(words, lineBreak);
+            if (!isSettled) {
+              found.strays.add(paragraphs.get(index));
+            }
           }
         }
       }
     }
   }
 
-  /// Adds to `crossed` both sides of each unsettled pair that is unaware, and has one of `pivots`.
-  private void cross(List<Touch> pivots, List<Touch> others, Set<Action> crossed) {
+  /// Finds both sides of each pair that is unaware, and has one of `pivots`.
+  private void cross(List<Touch> pivots, List<Touch> others, Found found) {
     List<Action> earlierActions = new ArrayList<>();
     List<Action> earlierPivots = new ArrayList<>();
     for (Action action : actionsOf(pivots, others)) {
@@ -296,7 +369,7 @@ public final class TableCrossings {
       action.hasSeenAllBefore = action.isPivot;
       // Whoever has seen an author's step has seen that author's earlier ones.
       Set<Author> seen = new HashSet<>();
-      for (int before = rivals.size() - 1; before >= 0 && --workLeft >= 0; before--) {
+      for (int before = rivals.size() - 1; before >= 0 && sight.spend(1); before--) {
         Action earlier = rivals.get(before);
         boolean isSettled = areSettled(action, earlier);
         if (seen.contains(earlier.log.author)
@@ -307,9 +380,7 @@ public final class TableCrossings {
           seen.add(earlier.log.author);
         } else {
           action.hasSeenAllBefore = false;
-          if (!isSettled) {
-            crossed.addAll(List.of(action, earlier));
-          }
+          found.add(action, earlier);
         }
       }
       earlierActions.add(action);
@@ -322,7 +393,7 @@ public final class TableCrossings {
   private void findChains(List<Touch> touches) {
     chains.clear();
     List<Action> actions = inOrder(touches, List.of());
-    for (int index = 0, chain = 0; index < actions.size() && workLeft >= 0; index++) {
+    for (int index = 0, chain = 0; index < actions.size() && !sight.isSpent(); index++) {
       Action action = actions.get(index);
       chain += index > 0 && isShownBySearch(action, actions.get(index - 1)) ? 0 : 1;
       chains.put(key(action.log, action.last), chain);
@@ -342,10 +413,7 @@ public final class TableCrossings {
   }
 
   private boolean isShownBySearch(Action action, Action other) {
-    long before = search.work();
-    boolean hadSeen = search.hadSeen(action.log, action.last, other.log, other.last);
-    workLeft -= search.work() - before;
-    return hadSeen;
+    return sight.hadSeen(action.log, action.last, other.log, other.last);
   }
 
   private static boolean areSettled(Action one, Action other) {
@@ -354,7 +422,7 @@ public final class TableCrossings {
 
   private List<Action> actionsOf(List<Touch> pivots, List<Touch> others) {
     List<Action> actions = inOrder(pivots, others);
-    actions.forEach(action -> action.checkers = checkersOf(action.touches));
+    actions.forEach(action -> action.checkers = checks.checkersOf(action.touches));
     return actions;
   }
 
@@ -365,55 +433,14 @@ public final class TableCrossings {
       Action action =
           actions.computeIfAbsent(
               key(touch.log(), touch.last()),
-              _ ->
-                  new Action(touch.log(), touch.last(), search.lamport(touch.log(), touch.last())));
+              _ -> new Action(touch.log(), touch.last(), sight.lamport(touch.log(), touch.last())));
       action.touches.add(touch);
       action.isPivot |= index++ < pivots.size();
     }
     return actions.values().stream().sorted(IN_ORDER).toList();
   }
 
-  private Set<Author> checkersOf(List<Touch> touches) {
-    return checked.getOrDefault(touches.getFirst().log().author, Map.of()).keySet().stream()
-        .filter(checker -> touches.stream().allMatch(touch -> hasChecked(checker, touch)))
-        .collect(Collectors.toSet());
-  }
-
-  private boolean hasChecked(Author checker, Touch touch) {
-    StepSet steps = checked.getOrDefault(touch.log().author, Map.of()).get(checker);
-    return steps != null && steps.has(touch.from(), touch.to());
-  }
-
-  private static List<IdRange> joined(Stream<Touch> touches) {
-    Map<Author, StepSet> steps = new TreeMap<>();
-    touches.forEach(
-        it -> steps.computeIfAbsent(it.log().author, _ -> new StepSet()).add(it.from(), it.to()));
-    List<IdRange> ranges = new ArrayList<>();
-    steps.forEach(
-        (author, set) -> set.ends.forEach((from, to) -> ranges.add(new IdRange(author, from, to))));
-    return ranges;
-  }
-
   private static long key(AuthorLog log, int step) {
     return ((long) log.index << Integer.SIZE) | step;
-  }
-
-  /// Some of one author's steps, as ranges of which no two touch.
-  private static final class StepSet {
-    final TreeMap<Integer, Integer> ends = new TreeMap<>();
-
-    void add(int from, int to) {
-      var before = ends.floorEntry(from);
-      int start = before != null && before.getValue() >= from ? before.getKey() : from;
-      var touched = ends.subMap(start, true, to, true);
-      int end = touched.isEmpty() ? to : Math.max(to, touched.lastEntry().getValue());
-      touched.clear();
-      ends.put(start, end);
-    }
-
-    boolean has(int from, int to) {
-      var before = ends.floorEntry(from);
-      return before != null && before.getValue() >= to;
-    }
   }
 }

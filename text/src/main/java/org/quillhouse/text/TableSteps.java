@@ -15,25 +15,28 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.history.AuthorLog;
 
-/// Finds the tables that a range of a story's body touches, and the steps that typed or deleted the
-/// characters of each of their lines. It costs one walk of the story, and one pass over its spans.
+/// Finds the blocks of rows in a story's body, and the steps that typed or deleted the characters
+/// of each of their lines. It costs one walk of the story, and one pass over its spans.
 ///
 /// A *line* is all that stands between two visible line breaks, tombstones included. A *row* is a
-/// line that has a tab, visible or deleted, and a *table* is a run of rows. Marks play no part.
+/// line that has a tab, visible or deleted, and a *block* is a run of rows. Marks play no part.
 final class TableSteps {
   /// For a [Touch], and for all that is made of it while it is judged.
   private static final int BYTES_EACH = 320;
 
-  /// How many paragraphs beside a table are searched for words that were meant for its edge.
+  private static final long BYTES_A_RANGE = 64;
+
+  /// How many lines beside a table are searched for words that were meant for its edge.
   private static final int LINES_BEYOND = 30;
 
-  private static final int BORROWED_AT_ONCE = 1 << 12;
+  private static final int BORROWED_AT_ONCE = 1 << 20;
   private static final int READ_AT_ONCE = 1 << 12;
 
   /// The steps from `from` up to `to`, which are in one burst.
   ///
   /// @param transaction the first step of the transaction that has them all, or -1
   /// @param last the last step of their last transaction, by which they are judged
+  /// @param character the first that they typed or deleted, by its step in `owner`
   record Touch(
       AuthorLog log,
       int from,
@@ -41,7 +44,17 @@ final class TableSteps {
       int transaction,
       int last,
       boolean isOnTab,
-      boolean isOnBreak) {}
+      boolean isOnBreak,
+      AuthorLog owner,
+      int character) {
+    String text() {
+      return owner.text(character, character + to - from);
+    }
+
+    boolean isInsert() {
+      return log.isInsert(log.spanOf(from));
+    }
+  }
 
   static final class Line {
     /// Its visible characters, by their positions.
@@ -49,24 +62,32 @@ final class TableSteps {
 
     int to;
 
+    /// How many visible line breaks come before it.
+    final int number;
+
     /// The steps on the line break before it.
     final List<Touch> opening = new ArrayList<>(1);
 
     final List<Touch> inside = new ArrayList<>(2);
     private final @Nullable IdRange lineBreak;
     private final List<IdRange> characters = new ArrayList<>(2);
-    private boolean isRow;
+    boolean isRow;
 
-    private Line(int from, @Nullable IdRange lineBreak) {
+    private Line(int from, int number, @Nullable IdRange lineBreak) {
+      this.number = number;
       this.from = from;
       this.lineBreak = lineBreak;
       to = from;
     }
+
+    Stream<Touch> steps() {
+      return Stream.concat(opening.stream(), inside.stream());
+    }
   }
 
-  /// @param above up to [#LINES_BEYOND] paragraphs before its rows, the nearest first, and `below`
-  ///   those after. Beyond an end of the story is one line with no steps.
-  record Table(List<Line> above, List<Line> rows, List<Line> below) {
+  /// @param above up to [#LINES_BEYOND] lines before its rows, the nearest first, and `below` those
+  ///   after. Beyond an end of the story is one line with no steps.
+  record Block(List<Line> above, List<Line> rows, List<Line> below) {
     Stream<Line> lines() {
       return Stream.of(above, rows, below).flatMap(List::stream);
     }
@@ -78,7 +99,22 @@ final class TableSteps {
     int to() {
       return rows.getLast().to;
     }
+
+    /// A block with nothing visible has no character to share with the range.
+    boolean touches(int from, int to) {
+      return from() == to()
+          ? from <= from() && from() <= to && from < to
+          : from() < to && from < to();
+    }
+
+    /// The row's neighbour below, which a line break at the row's end opens.
+    Line after(int row) {
+      return row + 1 < rows.size() ? rows.get(row + 1) : below.getFirst();
+    }
   }
+
+  /// @param breaks every visible line break of the body, in order
+  record Layout(List<Block> blocks, List<IdRange> breaks) {}
 
   /// Characters of one line, up to the step `to`, and the list that takes the steps on them.
   private record Stretch(int to, List<Touch> touches) {}
@@ -86,7 +122,9 @@ final class TableSteps {
   private final TextSnapshot story;
   private final int from;
   private final int to;
-  private final List<Table> tables = new ArrayList<>();
+  private final boolean wantsAll;
+  private final List<Block> blocks = new ArrayList<>();
+  private final List<IdRange> breaks = new ArrayList<>();
   private final Map<Author, AuthorLog> logs = new HashMap<>();
 
   /// By the index of a log, and then by their first steps.
@@ -95,33 +133,45 @@ final class TableSteps {
   /// In the same way, the step at which each transaction ends.
   private final Map<Integer, NavigableMap<Integer, Integer>> transactions = new HashMap<>();
 
-  /// The latest paragraphs since the last table, the nearest first.
-  private final Deque<Line> above = new ArrayDeque<>(List.of(new Line(0, null)));
+  /// The latest lines, the nearest first.
+  private final Deque<Line> above = new ArrayDeque<>(List.of(new Line(0, 0, null)));
 
-  /// The last table's list of those after it, while that is to grow.
-  private @Nullable List<Line> below;
+  /// The latest blocks' lists of those after them, while they are to grow.
+  private final List<List<Line>> below = new ArrayList<>();
 
   private List<Line> rows = new ArrayList<>();
-  private Line line = new Line(0, null);
+  private Line line = new Line(0, 0, null);
+  private boolean isAnyTouched;
   private boolean isPastRange;
-  private long kept;
+  private long keptBytes;
+  private long borrowedBytes = BORROWED_AT_ONCE;
 
-  private TableSteps(TextSnapshot story, int from, int to) {
+  private TableSteps(TextSnapshot story, int from, int to, boolean wantsAll) {
+    this.wantsAll = wantsAll;
     this.story = story;
     this.from = from;
     this.to = to;
   }
 
-  static List<Table> touching(TextSnapshot story, int from, int to) {
-    var steps = new TableSteps(story, from, to);
+  static List<Block> touching(TextSnapshot story, int from, int to) {
+    return new TableSteps(story, from, to, false).find().blocks;
+  }
+
+  /// All the story's blocks, or none if the range touches none.
+  static Layout around(TextSnapshot story, int from, int to) {
+    return new TableSteps(story, from, to, true).find();
+  }
+
+  private Layout find() {
     if (story.frozenLogs().stream().anyMatch(TableSteps::hasTab)) {
-      steps.findTables();
+      findBlocks();
     }
-    if (!steps.tables.isEmpty()) {
-      steps.findInserts();
-      story.frozenLogs().stream().forEach(steps::findDeletes);
+    if (!isAnyTouched) {
+      return new Layout(List.of(), List.of());
     }
-    return steps.tables;
+    findInserts();
+    story.frozenLogs().stream().forEach(this::findDeletes);
+    return new Layout(blocks, breaks);
   }
 
   /// Most stories have never had one, and this is far quicker than the walk.
@@ -137,7 +187,7 @@ final class TableSteps {
     return false;
   }
 
-  private void findTables() {
+  private void findBlocks() {
     story.visitBody(
         story.version()::count,
         (characters, areVisible, text) -> {
@@ -147,7 +197,7 @@ final class TableSteps {
         });
     int end = line.to;
     for (int i = 0; i < 2; i++) {
-      endLine(new Line(end, null));
+      endLine(new Line(end, breaks.size(), null));
     }
   }
 
@@ -161,11 +211,13 @@ final class TableSteps {
         line.characters.add(new IdRange(characters.author(), step, step + count));
         line.isRow |= text.indexOf('\t', at, end) >= 0;
         line.to += areVisible ? count : 0;
-        keepOne();
+        keep(BYTES_A_RANGE);
       }
       step += count;
       if (lineBreak >= 0) {
-        endLine(new Line(line.to + 1, new IdRange(characters.author(), step, step + 1)));
+        breaks.add(new IdRange(characters.author(), step, step + 1));
+        keep(BYTES_A_RANGE);
+        endLine(new Line(line.to + 1, breaks.size(), breaks.getLast()));
         step++;
       }
       at = end + 1;
@@ -173,46 +225,46 @@ final class TableSteps {
   }
 
   private void endLine(Line next) {
+    if (!line.isRow && !rows.isEmpty()) {
+      endBlock();
+    }
+    below.forEach(it -> it.add(line));
+    below.removeIf(it -> it.size() == LINES_BEYOND);
     if (line.isRow) {
       rows.add(line);
-      below = null;
+      keep(BYTES_EACH);
     } else {
-      if (!rows.isEmpty()) {
-        endTable();
-      }
-      if (below != null) {
-        below.add(line);
-        below = below.size() < LINES_BEYOND ? below : null;
-      }
-      above.addFirst(line);
-      if (above.size() > LINES_BEYOND) {
-        kept -= above.removeLast().characters.size();
-      }
-      isPastRange = line.to >= to && below == null;
+      pass(line);
+      isPastRange = line.to >= to && (!isAnyTouched || (!wantsAll && below.isEmpty()));
     }
     line = next;
   }
 
-  private void endTable() {
-    if (isTouched(rows.getFirst().from, rows.getLast().to)) {
-      below = new ArrayList<>();
-      tables.add(new Table(List.copyOf(above), rows, below));
-    } else {
-      rows.forEach(row -> kept -= row.characters.size());
+  private void pass(Line passed) {
+    above.addFirst(passed);
+    if (above.size() > LINES_BEYOND) {
+      Line dropped = above.removeLast();
+      keptBytes -= dropped.isRow ? 0 : BYTES_A_RANGE * dropped.characters.size();
     }
-    rows = new ArrayList<>();
-    above.clear();
   }
 
-  /// A table with nothing visible has no character to share with the range.
-  private boolean isTouched(int start, int end) {
-    return start == end ? from <= start && start <= to && from < to : start < to && from < end;
+  private void endBlock() {
+    var block = new Block(List.copyOf(above), rows, new ArrayList<>());
+    isAnyTouched |= block.touches(from, to);
+    if (wantsAll || block.touches(from, to)) {
+      below.add(block.below);
+      blocks.add(block);
+    } else {
+      rows.forEach(row -> keptBytes -= BYTES_EACH + BYTES_A_RANGE * row.characters.size());
+    }
+    rows.forEach(this::pass);
+    rows = new ArrayList<>();
   }
 
   private void findInserts() {
     story.frozenLogs().stream().forEach(log -> logs.put(log.author, log));
-    // A paragraph may lie between two tables.
-    tables.stream().flatMap(Table::lines).distinct().forEach(this::findInserts);
+    // A line may be near several blocks.
+    blocks.stream().flatMap(Block::lines).distinct().forEach(this::findInserts);
   }
 
   private void findInserts(Line line) {
@@ -224,12 +276,13 @@ final class TableSteps {
 
   private void findInserts(IdRange characters, List<Touch> touches) {
     AuthorLog log = Objects.requireNonNull(logs.get(characters.author()));
+    keep(BYTES_EACH - BYTES_A_RANGE);
     stretches
         .computeIfAbsent(log.index, _ -> new TreeMap<>())
         .put(characters.from(), new Stretch(characters.to(), touches));
     for (int step = characters.from(), end; step < characters.to(); step = end) {
       end = Math.min(characters.to(), log.end(log.spanOf(step)));
-      touches.add(touch(log, step, end, log.text(step, end)));
+      touches.add(touch(log, step, end, log, step));
     }
   }
 
@@ -250,17 +303,15 @@ final class TableSteps {
         if (low < high) {
           boolean isForward = log.kind(span) == AuthorLog.Kind.DELETE_FORWARD;
           int step = isForward ? start + low - lowest : end - (high - lowest);
-          stretch
-              .getValue()
-              .touches
-              .add(touch(log, step, step + high - low, owner.text(low, high)));
+          stretch.getValue().touches.add(touch(log, step, step + high - low, owner, low));
         }
       }
     }
   }
 
-  private Touch touch(AuthorLog log, int start, int end, String text) {
-    keepOne();
+  private Touch touch(AuthorLog log, int start, int end, AuthorLog owner, int character) {
+    String text = owner.text(character, character + end - start);
+    keep(BYTES_EACH);
     var begun = transactions.computeIfAbsent(log.index, _ -> transactionsOf(log)).floorEntry(start);
     boolean isWithin = begun != null && end <= begun.getValue();
     return new Touch(
@@ -270,7 +321,9 @@ final class TableSteps {
         isWithin ? begun.getKey() : -1,
         (isWithin ? begun.getValue() : end) - 1,
         text.indexOf('\t') >= 0,
-        text.indexOf('\n') >= 0);
+        text.indexOf('\n') >= 0,
+        owner,
+        character);
   }
 
   private NavigableMap<Integer, Integer> transactionsOf(AuthorLog log) {
@@ -279,15 +332,17 @@ final class TableSteps {
       int steps = log.opensBurst(span) ? story.stamps().transactionSteps(log.burst(span)) : 0;
       if (steps > 0) {
         ends.put(log.start(span), Math.min(log.count(), log.start(span) + steps));
-        keepOne();
+        keep(BYTES_EACH);
       }
     }
     return ends;
   }
 
-  private void keepOne() {
-    if (++kept % BORROWED_AT_ONCE == 0) {
-      story.reserving(story.bytesToWalk() + BYTES_EACH * (kept + BORROWED_AT_ONCE));
+  private void keep(long bytes) {
+    keptBytes += bytes;
+    if (keptBytes > borrowedBytes) {
+      borrowedBytes = keptBytes + BORROWED_AT_ONCE;
+      story.reserving(story.bytesToWalk() + borrowedBytes);
     }
   }
 }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.quillhouse.node.signoff.CrossedTables;
 import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.NodeFields;
@@ -25,6 +26,7 @@ import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.format.FormattedText;
 import org.quillhouse.text.format.Formatter;
@@ -40,6 +42,7 @@ import org.quillhouse.text.history.History;
 /// @param epochSeconds the time of the successor's first edits
 /// @param access whose lists a user of the successor must all be on
 /// @param isEmbargoHalfTyped whether releases are stopped, though `fields` does not show it
+/// @param crossedTables the parts of the body that cannot be signed off until they are checked
 record SuccessorText(
     String story,
     long epochSeconds,
@@ -47,7 +50,10 @@ record SuccessorText(
     Map<String, String> fields,
     List<Span> spans,
     List<AccessRecord> access,
-    boolean isEmbargoHalfTyped) {
+    boolean isEmbargoHalfTyped,
+    List<Part> crossedTables) {
+  record Part(int from, int to) {}
+
   /// Their values name steps of the old story. The formatting is carried as spans.
   private static final Set<String> LEFT_BEHIND = Set.of(Mark.FIELD, StoryState.FIELD);
 
@@ -90,7 +96,19 @@ record SuccessorText(
         FormattedText.keeping(story, keptSteps).spans(),
         access,
         embargoes.contains(Embargoes.HALF_TYPED)
-            && !stopsReleases(fields.getOrDefault("embargo", "")));
+            && !stopsReleases(fields.getOrDefault("embargo", "")),
+        crossedTablesOf(story, texts.getOrDefault(Section.BODY, "")));
+  }
+
+  /// Leaving edits out moves the text, so one crossing then puts all its tables in doubt.
+  private static List<Part> crossedTablesOf(TextSnapshot story, String body) {
+    List<Part> tables =
+        CrossedTables.in(story).stream().map(it -> new Part(it.from(), it.to())).toList();
+    return (tables.isEmpty() || body.equals(story.text())
+            ? tables.stream()
+            : Stream.of(new Part(0, body.codePointCount(0, body.length()))))
+        .filter(it -> it.from < it.to)
+        .toList();
   }
 
   private static boolean isCarried(String field) {
@@ -136,6 +154,7 @@ record SuccessorText(
             " %s %s %s %s".formatted(it.from(), it.to(), it.style(), Shards.hash(it.value()))));
     access.forEach(it -> spelled.append(' ').append(it.id()));
     spelled.append(isEmbargoHalfTyped ? Embargoes.HALF_TYPED : "");
+    crossedTables.forEach(it -> spelled.append(' ').append(it.from).append('-').append(it.to));
     return new Author(AccessPolicy.ARCHIVE_USER, Shards.hash(spelled.toString()));
   }
 
@@ -198,6 +217,15 @@ record SuccessorText(
         String part = text.substring(from, to);
         edits.add(draft.insert(author, section, draft.length(section), part, epochSeconds));
       }
+    }
+    int body = edits.getLast().end() - draft.length(Section.BODY);
+    List<IdRange> crossed =
+        crossedTables.stream()
+            .map(it -> new IdRange(author, body + it.from, body + it.to))
+            .toList();
+    for (String note : CrossedTables.carrying(crossed)) {
+      edits.add(new Edit.Annotation(author, edits.getLast().end(), null, false, note));
+      draft.apply(edits.getLast());
     }
     var formatter = new Formatter(draft, author, epochSeconds);
     spans.forEach(span -> edits.add(formatter.mark(Restyle.giving(span))));

@@ -5,11 +5,14 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.stream.Gatherers;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.text.TableCrossings;
+import org.quillhouse.text.TableCrossings.Carried;
 import org.quillhouse.text.TableCrossings.Check;
+import org.quillhouse.text.TableCrossings.Note;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -19,7 +22,10 @@ import tools.jackson.databind.JsonNode;
 
 /// Keeps a table off the wire while [TableCrossings] finds that it may have merged wrongly. Steps
 /// are spelled as the browser's `review-codec.ts` spells them in a check.
-final class CrossedTables {
+public final class CrossedTables {
+  /// So many fit one annotation.
+  private static final int RANGES_A_NOTE = 100;
+
   /// @param check what an editor's check must name: lists of a user, a nonce, and ranges of steps
   private record Refused(int from, int to, List<List<Object>> check) {}
 
@@ -28,7 +34,7 @@ final class CrossedTables {
   /// Throws a 409, and never a 422, which the ledger would keep as the request's verdict.
   static void refuseAnyIn(TextSnapshot story, int from, int to) {
     List<Refused> tables =
-        TableCrossings.in(story, from, to, () -> checksIn(story)).stream()
+        TableCrossings.in(story, from, to, () -> notesIn(story)).stream()
             .map(it -> new Refused(it.from(), it.to(), spelled(it.steps())))
             .toList();
     if (!tables.isEmpty()) {
@@ -40,29 +46,52 @@ final class CrossedTables {
     }
   }
 
-  /// Nodes take a privileged annotation only from an editor.
-  private static List<Check> checksIn(TextSnapshot story) {
-    return story.annotations().stream()
-        .filter(Edit.Annotation::privileged)
-        .flatMap(it -> checkIn(it).stream())
+  /// The tables of a whole story that would be refused.
+  public static List<TableCrossings.Unsettled> in(TextSnapshot story) {
+    return TableCrossings.in(story, 0, Integer.MAX_VALUE, () -> notesIn(story));
+  }
+
+  /// The annotations by which a successor says that these steps wrote such tables.
+  public static List<String> carrying(List<IdRange> steps) {
+    return steps.stream()
+        .gather(Gatherers.windowFixed(RANGES_A_NOTE))
+        .map(it -> Json.MAPPER.writeValueAsString(Map.of("crossed", spelled(it))))
         .toList();
   }
 
-  private static Optional<Check> checkIn(Edit.Annotation annotation) {
-    try {
-      List<IdRange> steps = new ArrayList<>();
-      for (JsonNode list : Json.MAPPER.readTree(annotation.body()).path("check")) {
-        long nonce = HexFormat.fromHexDigitsToLong(list.required(1).stringValue(""));
-        var author = new Author(list.required(0).stringValue(""), nonce);
-        for (int at = 2; at < list.size(); at += 2) {
-          steps.add(new IdRange(author, list.get(at).intValue(), list.required(at + 1).intValue()));
+  /// Nodes take a privileged annotation only from an editor. A long check comes in several parts.
+  private static List<Note> notesIn(TextSnapshot story) {
+    record Press(Author by, long atMillis) {}
+    Map<Press, List<IdRange>> checks = new LinkedHashMap<>();
+    List<Note> notes = new ArrayList<>();
+    for (Edit.Annotation it : story.annotations()) {
+      try {
+        if (it.privileged()) {
+          JsonNode body = Json.MAPPER.readTree(it.body());
+          List<IdRange> steps = stepsIn(body.path("check"));
+          var press = new Press(it.author(), body.path("at").asLong(it.number()));
+          checks.computeIfAbsent(press, _ -> new ArrayList<>()).addAll(steps);
+        } else if (it.author().user().equals(AccessPolicy.ARCHIVE_USER)) {
+          notes.add(new Carried(stepsIn(Json.MAPPER.readTree(it.body()).path("crossed"))));
         }
+      } catch (JacksonException | IllegalArgumentException _) {
+        // An annotation may hold anything.
       }
-      return Optional.of(new Check(annotation.author(), steps));
-    } catch (JacksonException | IllegalArgumentException _) {
-      // An annotation may hold anything.
-      return Optional.empty();
     }
+    checks.forEach((press, steps) -> notes.add(new Check(press.by, steps)));
+    return notes;
+  }
+
+  private static List<IdRange> stepsIn(JsonNode lists) {
+    List<IdRange> steps = new ArrayList<>();
+    for (JsonNode list : lists) {
+      long nonce = HexFormat.fromHexDigitsToLong(list.required(1).stringValue(""));
+      var author = new Author(list.required(0).stringValue(""), nonce);
+      for (int at = 2; at < list.size(); at += 2) {
+        steps.add(new IdRange(author, list.get(at).intValue(), list.required(at + 1).intValue()));
+      }
+    }
+    return steps;
   }
 
   private static List<List<Object>> spelled(List<IdRange> steps) {
