@@ -35,6 +35,7 @@ The message is repeated every 3 s and kept for 15, and the next home carries on 
 
 ## Fewer followers
 
-Nine nodes for each crowd, and not fifteen, would spare a node about 1,350 of its 8,000 edits a second, and would put fewer machines in the way of a crowd's last reader.
-Those edits come in batches, though, and the packets to laptops would stay the same. A crowd that is alone would have 150 writes in each batch where it has 90.
-We left the 110 laptops a node as they were, and did not time this.
+We first left a crowd its one node for every 110 laptops, guessing that a follower's edits were cheap because they come in batches. On 30 machines they were not: each edit that a node follows costs its core thread about 35 µs, and packets cost far less than we had thought.
+
+Where crowds must share nodes, more nodes for each leave a node as many laptops and give it more stories. So a crowd then gets one node for every 180, which is nine for a desk and not fifteen. Under ten desks a node follows three crowds and not five, which spares it 1,350 edits a second.
+A crowd that can have its nodes to itself keeps fifteen, so one desk is served as it was.

@@ -32,6 +32,7 @@ final class CrowdBalance {
   private final IntFunction<List<String>> homesOf;
   private final Predicate<String> isAnswering;
   private final List<Integer> triples = new ArrayList<>();
+  private final Set<String> allNodes = new HashSet<>();
 
   /// O(shards). `crowds` is changed.
   CrowdBalance(
@@ -42,9 +43,8 @@ final class CrowdBalance {
     this.crowds = crowds;
     this.homesOf = homesOf;
     this.isAnswering = isAnswering;
-    var seen = new HashSet<String>();
     for (int shard = 0; shard < shards; shard++) {
-      if (seen.addAll(homesOf.apply(shard))) {
+      if (allNodes.addAll(homesOf.apply(shard))) {
         triples.add(shard);
       }
     }
@@ -54,6 +54,11 @@ final class CrowdBalance {
     var nodes = new LinkedHashSet<String>();
     shards.forEach(shard -> nodes.addAll(homesOf.apply(shard)));
     return nodes;
+  }
+
+  /// Whether every crowd could have so many nodes to itself.
+  boolean hasForEach(int nodes) {
+    return crowds.size() * nodes <= allNodes.size();
   }
 
   /// Gives the crowd at least `leastNodes` if there are so many, and no triple that it does not

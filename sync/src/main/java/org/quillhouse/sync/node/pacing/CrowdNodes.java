@@ -24,6 +24,10 @@ public final class CrowdNodes {
   /// Following a story that 150 people type in costs a node about as much as writing it to so many.
   public static final int LAPTOPS_A_NODE = 110;
 
+  /// Where crowds must share nodes, more nodes for each would leave a node as many laptops, and
+  /// give it more stories to follow.
+  private static final int LAPTOPS_A_SHARED_NODE = 180;
+
   /// Fewer would save little, and would leave three nodes to check fifty backlogs that come at
   /// once.
   public static final int LEAST_NODES = 9;
@@ -87,8 +91,12 @@ public final class CrowdNodes {
       choices.forEach((each, choice) -> all.put(each, choice.shards()));
       all.put(story, chosen);
       var balance = new CrowdBalance(all, shards.count(), homesOf, isAnswering);
+      int each =
+          all.size() == 1 || balance.hasForEach(nodesFor(laptops, LAPTOPS_A_NODE))
+              ? LAPTOPS_A_NODE
+              : LAPTOPS_A_SHARED_NODE;
       // The margin keeps an audience that hovers at a limit from filling and emptying a triple.
-      balance.resize(story, nodesFor(laptops), nodesFor(laptops + laptops / 5));
+      balance.resize(story, nodesFor(laptops, each), nodesFor(laptops + laptops / 5, each));
       chosen = balance.evenOut(story);
     }
     if (last != null
@@ -100,8 +108,8 @@ public final class CrowdNodes {
     return Optional.of(chosen);
   }
 
-  private static int nodesFor(int laptops) {
-    return Math.max(LEAST_NODES, Math.ceilDiv(laptops, LAPTOPS_A_NODE));
+  private static int nodesFor(int laptops, int each) {
+    return Math.max(LEAST_NODES, Math.ceilDiv(laptops, each));
   }
 
   private void forgetOld(long nowMillis) {
