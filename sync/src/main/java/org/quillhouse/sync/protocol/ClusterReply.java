@@ -31,6 +31,25 @@ public sealed interface ClusterReply extends Reply.ToNode {
   /// before a [Heartbeat] when it has changed, and is 0 on a new connection.
   record Fullness(int eighths) implements ClusterReply {}
 
+  /// Whether laptops should be on this node. It comes before a [Heartbeat] when it has changed, and
+  /// is [#WELL] on a new connection.
+  ///
+  /// @param lagMillis the longest that a key waits for the node in a usual second
+  /// @param sixteenths how much of its usual laptops it wants
+  /// @param hasRoom whether it could take more
+  record Load(int lagMillis, int sixteenths, boolean hasRoom) implements ClusterReply {
+    public static final int WHOLE = 16;
+
+    /// Shorter lags all count as this, since no laptop would gain by a move.
+    public static final int LEAST_LAG_MILLIS = 8;
+
+    public static final Load WELL = new Load(LEAST_LAG_MILLIS, WHOLE, true);
+
+    public boolean isWhole() {
+      return sixteenths >= WHOLE;
+    }
+  }
+
   /// Answers a [ClusterRequest.CountAudience]: so many laptops have the story open on this node.
   ///
   /// @param onAllNodes the same for the whole cluster, or 0 if that is not known

@@ -16,6 +16,7 @@ import org.quillhouse.sync.protocol.ClusterReply.Greeted;
 import org.quillhouse.sync.protocol.ClusterReply.Heartbeat;
 import org.quillhouse.sync.protocol.ClusterReply.Holds;
 import org.quillhouse.sync.protocol.ClusterReply.Listing;
+import org.quillhouse.sync.protocol.ClusterReply.Load;
 import org.quillhouse.sync.protocol.ClusterReply.Moved;
 import org.quillhouse.sync.protocol.ClusterReply.News;
 import org.quillhouse.sync.protocol.ClusterReply.Noted;
@@ -46,6 +47,7 @@ final class ClusterReplyCodec {
   private static final int AUDIENCE_SIZE = 43;
   private static final int NOTED = 44;
   private static final int COVERED = 45;
+  private static final int LOAD = 50;
   private static final int NEWS = 60;
   private static final int RANGE = 70;
 
@@ -75,6 +77,11 @@ final class ClusterReplyCodec {
       case News(long ticket, var reading) -> {
         begin(out, NEWS, ticket);
         ValueCodecs.writeClocks(out, reading);
+      }
+      case Load(int lagMillis, int sixteenths, boolean hasRoom) -> {
+        begin(out, LOAD, lagMillis);
+        out.writeVarint(sixteenths);
+        out.writeBoolean(hasRoom);
       }
       case Fullness(int eighths) -> begin(out, FULLNESS, eighths);
       case Moved(var placements) -> {
@@ -144,6 +151,7 @@ final class ClusterReplyCodec {
       case HEARTBEAT -> new Heartbeat(ValueCodecs.readProgress(in));
       case CLOCKS -> new Clocks(in.readVarint(), ValueCodecs.readClocks(in));
       case NEWS -> new News(in.readVarint(), ValueCodecs.readClocks(in));
+      case LOAD -> new Load(in.readInt(), in.readInt(), in.readBoolean());
       case FULLNESS -> new Fullness(in.readInt());
       case STARTED -> new Started(in.readString(), in.readVarint());
       case SUMMARIES -> new Summaries(readList(in, ClusterReplyCodec::readSummary));

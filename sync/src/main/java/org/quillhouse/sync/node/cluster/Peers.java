@@ -34,6 +34,7 @@ public final class Peers {
   private final Member self;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final NewsRequests news;
+  private final NodeLoads loads;
   private final CoalescingTimer clockCheck;
 
   /// Whom to ask for news and clocks. They are chosen again at each tick.
@@ -50,6 +51,7 @@ public final class Peers {
     this.cluster = cluster;
     this.self = context.self();
     news = new NewsRequests(context.clock(), this::informants);
+    loads = new NodeLoads(context, peers.values());
     clockCheck = new CoalescingTimer(context.clock(), this::askForClocks);
   }
 
@@ -106,6 +108,10 @@ public final class Peers {
   public void checkClocks() {
     clocksWantedAsOfMillis = context.clock().nowMillis() + 1;
     clockCheck.runWithin(1);
+  }
+
+  public NodeLoads loads() {
+    return loads;
   }
 
   public NewsRequests news() {

@@ -26,6 +26,8 @@ public enum Meter {
   QUEUEING_DELAY_MILLIS("How long a laptop's message waits for its turn"),
   BATCH_DELAY_MILLIS("The beat, for which the node batches what it sends: 0 under a light load"),
   OFFER_GAP_MILLIS("The longest that a laptop is told to wait between offers: 0 unless busy"),
+  LAG_MILLIS("The longest that a key waits for this node in a usual second, and at least 8"),
+  SERVING_SIXTEENTHS("How much of its usual laptops the node wants: 16 unless it alone was slow"),
   HEAP_LENT_BYTES_TOTAL("What the heap budget has lent to jobs, such as building a text"),
   OFFERS_TOTAL("Offers from laptops, each of one key or more"),
   EDITS_SAVED_TOTAL("Edits that became saved in this node's replicas"),

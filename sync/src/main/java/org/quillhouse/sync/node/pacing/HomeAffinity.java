@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.protocol.ClusterReply.Load;
 
 /// Redirects the laptops of a story with few readers to one of its homes. A story with 64 or more
 /// there is left spread over guests.
@@ -27,25 +28,35 @@ public final class HomeAffinity {
 
   private HomeAffinity() {}
 
-  /// A better node than this one for a laptop that has the story open.
+  /// Whether a node has so few of a story's laptops that it may redirect those who have just come.
+  public static boolean areFew(int laptopsHere, int clusterSize) {
+    return laptopsHere <= Math.max(FEW_LAPTOPS, MAX_LAPTOPS_ON_HOME / clusterSize);
+  }
+
+  /// The story's first home that is ready and has it in its [ServingShare], unless that is this
+  /// node or is full. A home takes a slow one's stories only while it has room.
   ///
   /// @param laptopsOn gives how many have the story open on a home, or nothing if it is not in
   ///   sync, answering and in this site
-  public static Optional<String> nearerHome(
+  public static Optional<String> bestHome(
       String story,
       String self,
-      int laptopsHere,
-      int clusterSize,
       List<String> homes,
+      Function<String, Load> loadOf,
       Function<String, OptionalInt> laptopsOn) {
-    if (laptopsHere > Math.max(FEW_LAPTOPS, MAX_LAPTOPS_ON_HOME / clusterSize)) {
-      return Optional.empty();
-    }
+    boolean isFromSlowHome = false;
     for (String home : inOrder(story, homes)) {
+      Load load = loadOf.apply(home);
+      if (!ServingShare.includes(load, story)) {
+        isFromSlowHome = true;
+        continue;
+      }
       OptionalInt laptops = laptopsOn.apply(home);
       if (laptops.isPresent()) {
-        return Optional.of(home)
-            .filter(_ -> !home.equals(self) && laptops.getAsInt() < MAX_LAPTOPS_ON_HOME);
+        boolean isFull =
+            laptops.getAsInt() >= MAX_LAPTOPS_ON_HOME
+                || (!load.hasRoom() && (isFromSlowHome || !load.isWhole()));
+        return home.equals(self) || isFull ? Optional.empty() : Optional.of(home);
       }
     }
     return Optional.empty();

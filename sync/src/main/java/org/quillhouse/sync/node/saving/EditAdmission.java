@@ -239,6 +239,10 @@ final class EditAdmission {
     uploads.forget(sender);
   }
 
+  boolean hasPartsFrom(EditSender sender) {
+    return uploads.hasAnyFrom(sender);
+  }
+
   /// The transactions that a node's consecutive `edits` hold or complete.
   List<Edit> wholeOf(EditSender sender, List<Edit> edits) {
     var whole = new ArrayList<Edit>();

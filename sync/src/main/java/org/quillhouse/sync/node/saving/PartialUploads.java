@@ -250,6 +250,10 @@ public final class PartialUploads {
     meters.add(Meter.UPLOADS_BYTES, more);
   }
 
+  boolean hasAnyFrom(Sender sender) {
+    return !sentBy(sender).isEmpty();
+  }
+
   private Map<Author, Upload> sentBy(Sender sender) {
     return bySender.getOrDefault(sender, Map.of());
   }

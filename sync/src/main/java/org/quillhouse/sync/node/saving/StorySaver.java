@@ -179,6 +179,11 @@ public final class StorySaver {
     undecidedWrites.forget(sender);
   }
 
+  /// Whether `sender` is in the middle of a large transaction.
+  public boolean hasPartsFrom(EditSender sender) {
+    return admission.hasPartsFrom(sender);
+  }
+
   public void onFollowing() {
     passiveHome.onFollowing();
   }

@@ -23,6 +23,7 @@ import org.quillhouse.sync.node.pacing.FanOut;
 import org.quillhouse.sync.node.pacing.FanOutTimer;
 import org.quillhouse.sync.node.pacing.Pacing;
 import org.quillhouse.sync.node.pacing.PageChecks;
+import org.quillhouse.sync.node.pacing.ServingShare;
 import org.quillhouse.sync.node.replica.AuthorSet;
 import org.quillhouse.sync.node.replica.ReceiptIssuer;
 import org.quillhouse.sync.node.replica.SavedPage;
@@ -46,6 +47,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   private final LoadedStory story;
   private final Meters meters;
   private final PageChecks pageChecks;
+  private final ServingShare share;
   private final List<NodeSubscriber> nodes = new ArrayList<>(2);
   private final Set<LaptopSubscriber> laptops = new LinkedHashSet<>();
   private final Map<String, List<LaptopSubscriber>> laptopsByUser = new HashMap<>();
@@ -71,6 +73,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     this.clock = context.clock();
     this.replies = context.sharedReplies();
     this.pageChecks = pacing.pageChecks();
+    this.share = pacing.servingShare();
     this.standbys = new Standbys(story, context, pacing.reminders(), hurry);
     this.toNodes = new FanOut(meters, _ -> List.of());
     this.toLaptops =
@@ -258,7 +261,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   /// gives way.
   public void onFlush(int slot, int periodMillis) {
     batchedAtMillis = clock.nowMillis();
-    if (!story.isHome() || slot < story.shard().slot()) {
+    if (!mayLead() || slot < story.shard().slot()) {
       meters.count(Meter.FLUSHES_TOTAL);
       timer.onFlush(periodMillis);
     }
@@ -306,9 +309,14 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   @Override
   public void lead(int periodMillis) {
     batchedAtMillis = clock.nowMillis();
-    if (story.isHome()) {
+    if (mayLead()) {
       nodes.forEach(subscriber -> subscriber.tellToFlush(periodMillis));
     }
+  }
+
+  /// Every node's readers would wait for a slow home's flushes.
+  private boolean mayLead() {
+    return story.isHome() && share.load().isWhole();
   }
 
   @Override

@@ -13,14 +13,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.cluster.NodeLoads;
 import org.quillhouse.sync.node.cluster.Peers;
 import org.quillhouse.sync.node.copying.StorySync;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
+import org.quillhouse.sync.node.pacing.ServingShare;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.node.saving.StorySaver;
+import org.quillhouse.sync.protocol.ClusterReply.Load;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.text.codec.Batch;
@@ -186,18 +189,35 @@ public final class ServedStory {
     return loaded.replica();
   }
 
-  /// A better node than this one for a laptop that has the story open.
+  /// A better node than this one for a laptop that has just opened the story.
   Optional<String> nearerHome() {
-    int laptops = audience.laptops().size();
-    return HomeAffinity.nearerHome(
+    return HomeAffinity.areFew(audience.laptops().size(), peers.members().size())
+        ? bestHome()
+        : Optional.empty();
+  }
+
+  /// For a story with few laptops: where they should go because this node is slow, or because they
+  /// came from a home that was.
+  public Optional<String> homeAfterSlowness() {
+    NodeLoads loads = peers.loads();
+    Load own = loads.of(context.name());
+    if (!ServingShare.includes(own, loaded.id())) {
+      return own.hasRoom() ? Optional.empty() : bestHome();
+    }
+    return loaded.isHome()
+        ? bestHome().filter(home -> loads.wasSlowLately(home) && loads.of(home).hasRoom())
+        : Optional.empty();
+  }
+
+  private Optional<String> bestHome() {
+    return HomeAffinity.bestHome(
         loaded.id(),
         context.name(),
-        laptops,
-        peers.members().size(),
         loaded.shard().placement().names(),
+        peers.loads()::of,
         home ->
             home.equals(context.name()) && sync.isInSync()
-                ? OptionalInt.of(laptops)
+                ? OptionalInt.of(audience.laptops().size())
                 : peers.mayRedirectTo(home) ? upstreams.laptopsOn(home) : OptionalInt.empty());
   }
 

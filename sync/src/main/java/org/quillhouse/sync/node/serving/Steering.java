@@ -60,11 +60,18 @@ public final class Steering {
     }
     if (now() - offeredAtMillis >= PAUSE_MILLIS
         && !laptop.hasWaitingOffers()
-        && laptop.held().isEmpty()) {
+        && laptop.held().isEmpty()
+        && !isUploading()) {
       laptop.send(new Reply.Nearer(laptop.id(), node));
     } else if (now() - steeredAtMillis < LONGEST_WAIT_FOR_A_PAUSE_MILLIS) {
       context.clock().schedule(PAUSE_MILLIS / 3, () -> steerAtAPause(node));
     }
+  }
+
+  /// Only this node has the parts so far, however long the next one takes on a slow line.
+  private boolean isUploading() {
+    ServedStory story = laptop.story();
+    return story != null && story.saver().hasPartsFrom(laptop);
   }
 
   private void suggestNearerHome() {

@@ -14,15 +14,20 @@ import org.quillhouse.sync.node.pacing.HomeAffinity;
 import org.quillhouse.sync.node.serving.Audience;
 import org.quillhouse.sync.node.serving.LaptopSubscriber;
 import org.quillhouse.sync.node.serving.Steering;
+import org.quillhouse.sync.protocol.ClusterReply.Load;
 import org.quillhouse.sync.protocol.ClusterRequest.ServeCrowd;
 import org.quillhouse.text.codec.MalformedException;
 
-/// Steers the laptops of a story that has too many for [HomeAffinity]. There are three rules:
+/// Steers the laptops of a story that has too many for [HomeAffinity], and those of a slow node.
+/// There are four rules:
 ///
 /// 1. A crowd's typists belong on its homes, where a key takes the fewest messages.
 /// 2. Everybody belongs on the story's [CrowdNodes].
 /// 3. Among those, a node with far more than another passes it a quarter of the difference, as
 ///    after a failure.
+/// 4. A node that lacks some of its [ServingShare] has only that part of an even share. It passes
+///    the rest to nodes that have room and serve the story anyway. A small story moves whole, to
+///    its next home, and comes back when the share includes it again.
 ///
 /// Each second, a node that serves such a story asks one other how many laptops it has: in turn the
 /// home that keeps the [AudienceCensus], and a node that it might pass some to. That node first
@@ -38,7 +43,13 @@ public final class AudienceSpreader {
   /// For one answer. Many nodes may pass laptops to the same one, and each costs it a handshake.
   private static final int MOST_TO_GATHER = 16;
 
+  /// Twice as many, since few nodes are slow at once.
+  private static final int MOST_TO_RELIEVE = 2 * MOST_TO_GATHER;
+
   private static final int MOST_TYPISTS_TO_GATHER = 6;
+
+  /// So that a home says that it has no room before it has taken much more than it has room for.
+  private static final int MOST_SMALL_MOVES_A_SECOND = 150;
 
   private static final int PROMPT_MILLIS = 50;
 
@@ -46,6 +57,8 @@ public final class AudienceSpreader {
   private final Cluster cluster;
   private final StoryCache stories;
   private final CrowdNodes crowdNodes;
+  private long secondEndsAtMillis = Long.MIN_VALUE;
+  private int movedInSecond;
 
   AudienceSpreader(NodeContext context, Cluster cluster, StoryCache stories) {
     this.context = context;
@@ -67,6 +80,9 @@ public final class AudienceSpreader {
     Audience audience = story.audience();
     int here = audience.laptops().size();
     boolean isLarge = here >= LEAST_ON_GUEST || (here > 0 && audience.wasBatchedLately());
+    if (here > 0 && cluster.peers().loads().wasAnySlowLately() && isSmall(story, isLarge)) {
+      story.served().homeAfterSlowness().ifPresent(home -> moveWhole(story, home));
+    }
     if (!isLarge && !audience.hasCensus()) {
       return;
     }
@@ -91,11 +107,33 @@ public final class AudienceSpreader {
           story,
           taker,
           theirs -> {
-            if (now() - askedMillis <= PROMPT_MILLIS) {
+            // A slow node's own lag delays the answer, so it goes by the taker's word.
+            boolean isRelief = !loadOf(context.name()).isWhole() && loadOf(taker).hasRoom();
+            if (isRelief || now() - askedMillis <= PROMPT_MILLIS) {
               pass(id, taker, theirs);
             }
           });
     }
+  }
+
+  private void moveWhole(HostedStory story, String home) {
+    if (now() >= secondEndsAtMillis) {
+      secondEndsAtMillis = now() + 1_000;
+      movedInSecond = 0;
+    }
+    if (movedInSecond < MOST_SMALL_MOVES_A_SECOND) {
+      List<Steering> movable = movableOf(story);
+      movedInSecond += movable.size();
+      movable.forEach(laptop -> laptop.steerTo(home));
+    }
+  }
+
+  private boolean isSmall(HostedStory story, boolean isLarge) {
+    if (!isLarge) {
+      return true;
+    }
+    int total = story.audience().census().total(now());
+    return total != AudienceCensus.UNKNOWN && total <= HomeAffinity.MAX_LAPTOPS_ON_HOME;
   }
 
   private void chooseNodes(HostedStory story) {
@@ -115,13 +153,16 @@ public final class AudienceSpreader {
   private List<String> takersOf(HostedStory story) {
     int total = story.audience().census().total(now());
     var takers = new ArrayList<String>();
+    boolean isSpread = total > HomeAffinity.MAX_LAPTOPS_ON_HOME;
+    boolean isRelief = isSpread && excessOf(story, total) > 0;
     if (!typistsToGather(story, total).isEmpty()) {
       takers.addAll(homesOf(story));
     }
-    if (total > HomeAffinity.MAX_LAPTOPS_ON_HOME && (isOutside(story, total) || hasMany(story))) {
+    if (isRelief || (isSpread && (isOutside(story, total) || hasMany(story)))) {
       takers.addAll(crowdNodes(story, total));
     }
     takers.removeIf(node -> !cluster.peers().mayRedirectTo(node));
+    takers.removeIf(node -> (isRelief || !loadOf(node).isWhole()) && !loadOf(node).hasRoom());
     return takers;
   }
 
@@ -150,7 +191,8 @@ public final class AudienceSpreader {
     }
     // A story in which most people type must not all end up on three nodes.
     int share = Math.max(total / crowdNodes(story, total).size(), CrowdNodes.LAPTOPS_A_NODE);
-    int room = 2 * share - theirs;
+    boolean isWhole = loadOf(other).isWhole();
+    int room = (isWhole ? 2 * share : dueOf(other, story, total)) - theirs;
     boolean isToHome = homesOf(story).contains(other);
     if (isToHome) {
       advise(typistsToGather(story, total), Math.min(room, MOST_TYPISTS_TO_GATHER), other);
@@ -161,10 +203,34 @@ public final class AudienceSpreader {
     boolean typistsStay = !isToHome && total >= CrowdNodes.CROWD_LAPTOPS;
     if (isOutside(story, total)) {
       advise(movable, Math.min(room, MOST_TO_GATHER), other);
+    } else if (excessOf(story, total) > 0) {
+      int most = Math.min(room, Math.min(excessOf(story, total), MOST_TO_RELIEVE));
+      // Typists gain most by leaving. From a guest, the first rule takes them on to a home.
+      List<Steering> typists = movable.stream().filter(Steering::isTypist).toList();
+      movable.removeIf(Steering::isTypist);
+      advise(typists, most, other);
+      advise(movable, most - typists.size(), other);
     } else if (hasMany(story) && here - theirs > here / 3) {
       movable.removeIf(laptop -> typistsStay && laptop.isTypist());
-      advise(movable, (here - theirs) / 4, other);
+      advise(movable, Math.min((here - theirs) / 4, isWhole ? here : room), other);
     }
+  }
+
+  /// How many of the story's laptops here are beyond its share, while this node has no room.
+  private int excessOf(HostedStory story, int total) {
+    Load own = loadOf(context.name());
+    return own.isWhole() || own.hasRoom()
+        ? 0
+        : story.audience().laptops().size() - dueOf(context.name(), story, total);
+  }
+
+  private int dueOf(String node, HostedStory story, int total) {
+    long all = crowdNodes(story, total).stream().mapToLong(it -> loadOf(it).sixteenths()).sum();
+    return all == 0 ? total : (int) Math.ceilDiv((long) total * loadOf(node).sixteenths(), all);
+  }
+
+  private Load loadOf(String node) {
+    return cluster.peers().loads().of(node);
   }
 
   private static boolean hasMany(HostedStory story) {
