@@ -115,7 +115,7 @@ public final class TextSnapshot {
         .toList();
   }
 
-  FrozenStamps stamps() {
+  public FrozenStamps stamps() {
     return stamps;
   }
 

@@ -2,9 +2,12 @@ package org.quillhouse.cli.backup;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.search.index.Phrase;
 import org.quillhouse.text.codec.MalformedException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -23,7 +26,8 @@ public final class GrepCommand implements Callable<Integer> {
   @Parameters(
       index = "0",
       paramLabel = "WORDS",
-      description = "In any case and spacing, and with any accents and endings.")
+      description =
+          "In any case and spacing, with any accents, and with any endings unless they are in quotation marks.")
   String words;
 
   @Parameters(
@@ -38,14 +42,18 @@ public final class GrepCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "give some words to look for");
     }
     var search = new PastWords(words);
+    var exact = new PastWords(Phrase.quoted(words));
     var found = new TreeSet<String>();
+    var foundExactly = new TreeSet<String>();
     var damaged = new TreeSet<String>();
     try (var backup = new OpenBackup(path)) {
       backup.read(
           _ -> {},
           entry -> {
             try {
-              found.addAll(search.storiesIn(entry));
+              Set<String> stories = search.storiesIn(entry);
+              found.addAll(stories);
+              foundExactly.addAll(stories.isEmpty() ? stories : exact.storiesIn(entry));
             } catch (MalformedException | JacksonException _) {
               damaged.add(entry.story());
             }
@@ -57,6 +65,12 @@ public final class GrepCommand implements Callable<Integer> {
       throw new SetupException("cannot read " + path, e);
     }
     found.forEach(System.out::println);
+    List<String> alike = found.stream().filter(it -> !foundExactly.contains(it)).toList();
+    if (!alike.isEmpty()) {
+      System.err.printf(
+          "These have the words only with other endings. To leave them out, grep '\"%s\"': %s%n",
+          words, String.join(", ", alike));
+    }
     if (!damaged.isEmpty()) {
       throw new SetupException(
           "these are damaged in the backup, and may have the words too: "

@@ -26,6 +26,7 @@ import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
@@ -42,6 +43,7 @@ import tools.jackson.core.JsonToken;
 /// A text is replayed, and looked at around each key. So words are found though they were typed out
 /// of order, corrected, split or deleted. Stamps order different people's edits only to within ten
 /// seconds, and not at all offline. So it replays those twice: with deletions last, and first.
+/// [PossibleTexts] finds the words themselves in every other order.
 final class PastWords {
   /// How many times the words' length a match may take, with its white space.
   private static final int REACH = 4;
@@ -49,6 +51,7 @@ final class PastWords {
   /// And this many characters more, for endings and marks.
   private static final int MORE_REACH = 32;
 
+  private final String words;
   private final Phrase phrase;
   private final int reach;
 
@@ -56,6 +59,7 @@ final class PastWords {
   private Set<String> languages = Set.of();
 
   PastWords(String words) {
+    this.words = words;
     phrase = new Phrase(words);
     reach = REACH * words.length() + MORE_REACH;
   }
@@ -135,7 +139,7 @@ final class PastWords {
         return true;
       }
     }
-    return false;
+    return deletesFirst && PossibleTexts.have(TextSnapshot.of(replay.replica.history()), words);
   }
 
   private boolean isAround(Edit edit, Replica replica) {

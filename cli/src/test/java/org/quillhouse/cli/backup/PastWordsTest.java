@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +53,60 @@ final class PastWordsTest {
         }
       }
     }
+  }
+
+  @Test
+  void itFindsAllThatAnyLaptopShowedThoughEditsCrossed() {
+    for (int seed = 0; seed < 150; seed++) {
+      var random = new Random(seed);
+      List<Replica> laptops = List.of(new Replica(), new Replica(), new Replica());
+      var shown = new TreeSet<String>();
+      for (int key = 0; key < 50; key++) {
+        int writer = random.nextInt(3);
+        Replica laptop = laptops.get(writer);
+        var author = new Author("writer", writer);
+        int at = random.nextInt(laptop.length() + 1);
+        if (random.nextInt(4) == 0) {
+          receive(laptop, laptops.get(random.nextInt(3)));
+        } else if (at < laptop.length() && random.nextInt(3) == 0) {
+          laptop.delete(author, at, Math.min(laptop.length(), at + 1 + random.nextInt(3)), key);
+        } else {
+          laptop.insert(author, at, "abcdefghij".substring(random.nextInt(9)).substring(0, 2), key);
+        }
+        for (int from = 0; from + 5 <= laptop.length(); from++) {
+          shown.add(laptop.text().substring(from, from + 5));
+        }
+      }
+      var merged = new Replica();
+      laptops.forEach(it -> receive(merged, it));
+      var entry = new BackupEntry("story", BackupEntry.batchesOf(merged.history()));
+      assertThat(shown)
+          .as("seed %d", seed)
+          .allMatch(words -> !new PastWords(words).storiesIn(entry).isEmpty());
+    }
+  }
+
+  private static void receive(Replica laptop, Replica other) {
+    other.history().lacking(laptop.history().version(), 1 << 20).forEach(laptop::apply);
+  }
+
+  @Test
+  void wordsThatNoLaptopCanHaveShownAreNotFound() {
+    story.insert(ANA, 0, "Jane Roe and John Doe", 0);
+    story.delete(BEN, 0, 5, 20);
+    story.delete(ANA, 0, 13, 40);
+
+    assertThat(story.text()).isEqualTo("Doe");
+    assertThat(isFound("Jane Doe")).isFalse();
+  }
+
+  @Test
+  void aNameInQuotationMarksIsFoundOnlyWithItsOwnEnding() {
+    story.insert(ANA, 0, "A man was hurt.", 0);
+    assertThat(isFound("\"Manning\"")).isFalse();
+
+    story.insert(ANA, 0, "MANNING’S aide: ", 0);
+    assertThat(isFound("\"Manning\"")).isTrue();
   }
 
   @Test

@@ -3,7 +3,6 @@ package org.quillhouse.node.search.index;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.text.Normalizer;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -11,20 +10,28 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.quillhouse.node.search.index.SearchTerms.Sought;
 import org.quillhouse.node.search.index.SearchTerms.Word;
 
 /// Some words, to be found together in texts that no index has. It finds them wherever a search
-/// takes each for the word that stands there, and also inside longer words. For one thread.
+/// takes each for the word that stands there, and also inside longer words and over line breaks. In
+/// quotation marks, they must have their own endings. For one thread.
 public final class Phrase {
   private static final Pattern SPACES = Pattern.compile("(?U)\\s+");
 
   private final String typed;
+  private final boolean isExact;
   private final String plain;
-  private final Map<String, List<List<Word>>> spellingsByField = new HashMap<>();
+  private final Map<String, List<List<Sought>>> spellingsByField = new HashMap<>();
 
   public Phrase(String typed) {
     this.typed = typed;
-    plain = plain(typed).strip();
+    isExact = SearchTerms.isQuoted(typed);
+    plain = plain(isExact ? SearchTerms.withoutQuotationMarks(typed) : typed).strip();
+  }
+
+  public static String quoted(String typed) {
+    return '"' + SearchTerms.withoutQuotationMarks(typed) + '"';
   }
 
   /// @param languages the tags by whose endings a word may differ
@@ -56,27 +63,39 @@ public final class Phrase {
     return letters.isBlank() || letters.chars().anyMatch(it -> plain.indexOf(it) >= 0);
   }
 
-  private List<List<Word>> spellingsIn(String field) throws IOException {
-    List<List<Word>> spellings = spellingsByField.get(field);
+  private List<List<Sought>> spellingsIn(String field) throws IOException {
+    List<List<Sought>> spellings = spellingsByField.get(field);
     if (spellings == null) {
-      spellings = new ArrayList<>();
-      for (String spelling : SearchTerms.spellingsOf(typed)) {
-        spellings.add(SearchTerms.wordsIn(spelling, field));
-      }
-      spellings.removeIf(List::isEmpty);
+      spellings = SearchTerms.soughtIn(typed, field, isExact);
       spellingsByField.put(field, spellings);
     }
     return spellings;
   }
 
-  private static boolean standsIn(List<Word> wanted, List<Word> words) {
-    return IntStream.rangeClosed(0, words.size() - wanted.size())
-        .anyMatch(at ->
-            IntStream.range(0, wanted.size())
-                .allMatch(i -> wanted.get(i).finds(words.get(at + i))));
+  private static boolean standsIn(List<Sought> wanted, List<Word> words) {
+    return IntStream.range(0, words.size()).anyMatch(at -> standsAt(at, wanted, words));
   }
 
-  private static String plain(String text) {
+  private static boolean standsAt(int first, List<Sought> wanted, List<Word> words) {
+    int start = first;
+    int end = first;
+    for (Sought sought : wanted) {
+      // Raised digits share a position with their word.
+      if (sought.step() > 0) {
+        start = end;
+        do {
+          end++;
+        } while (end < words.size() && words.get(end).step() == 0);
+      }
+      if (start >= words.size() || words.subList(start, end).stream().noneMatch(sought::finds)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Without case or accents, and with one space for any white space.
+  public static String plain(String text) {
     String letters =
         text.chars().allMatch(it -> it < 128)
             ? text.toLowerCase(Locale.ROOT)

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -19,7 +21,6 @@ import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
-import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
@@ -49,7 +50,7 @@ final class SearchTerms {
   }
 
   /// An index that was made by another version of these rules is built again.
-  static final String VERSION = "11";
+  static final String VERSION = "12";
 
   /// French and Italian join these to the next word with an apostrophe.
   private static final CharArraySet ELIDED =
@@ -66,9 +67,9 @@ final class SearchTerms {
 
   private static final Pattern PART =
       Pattern.compile(
-          "(-(?=[\\p{P}\\p{S}&&\\P{Pd}]*[\\p{L}#@%1$s]))?([%1$s][^%1$s]*[%1$s]?|[^\\s\\p{Z}%1$s]+)"
+          "(-(?=[\\p{P}\\p{S}&&\\P{Pd}]*[\\p{L}#@%1$s]))?([%1$s][^%1$s]*[%1$s]?|"
+              .concat("(?:[^\\s\\p{Z}%1$s]|(?<=\\d)[\\p{Zs}&&[^ ]](?=\\d{3}))++)")
               .formatted(QUOTATION_MARKS));
-  private static final Pattern LONG_FIGURE = Pattern.compile("[1-9][0-9]{3,14}");
   private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
   private static final int EXCERPT_CHARS = 200;
   private static final int LEAD_IN_CHARS = 50;
@@ -76,10 +77,26 @@ final class SearchTerms {
   /// A range of a text's chars.
   record Stretch(int from, int to) {}
 
-  record Word(String exact, String stem, int from, int to) {
-    /// As [#phraseOf] has it, outside quotation marks.
+  /// @param step how far its position is from that of the word before
+  /// @param terms all that the index has for it, the word itself first
+  record Word(int step, List<String> terms, int from, int to) {
+    String exact() {
+      return terms.getFirst();
+    }
+
+    String stem() {
+      return marked(StemFilter.MARK).map(it -> it.substring(1)).orElse(exact());
+    }
+
+    Optional<String> marked(String mark) {
+      return terms.stream().skip(1).filter(it -> it.startsWith(mark)).findAny();
+    }
+  }
+
+  /// A word of a search, which any of these terms answers.
+  record Sought(int step, Set<String> terms) {
     boolean finds(Word written) {
-      return exact.equals(written.exact) || stem.equals(written.exact) || stem.equals(written.stem);
+      return !Collections.disjoint(terms, written.terms);
     }
   }
 
@@ -89,16 +106,15 @@ final class SearchTerms {
     return new Analyzer(Analyzer.PER_FIELD_REUSE_STRATEGY) {
       @Override
       protected TokenStreamComponents createComponents(String field) {
-        var tokens = new StandardTokenizer();
-        var written = new StemFilter.Written(new WordSplitter(tokens));
+        var tokens = new BetweenWords(!isEnglish(field));
+        var written = new StemFilter.Written(tokens);
         var folded = new CaseAndAccentFilter(written);
         // A possessive goes first, or "UN's" would be an article and the word "s".
         var words = new ElisionFilter(new EnglishPossessiveFilter(folded), ELIDED);
         var plain = new ASCIIFoldingFilter(new LowerCaseFilter(new SeparatorFilter(words)));
         return new TokenStreamComponents(
-            tokens,
-            new StemFilter(
-                new EnglishPossessiveFilter(plain), written, field.substring(FIELD.length())));
+            tokens::setReader,
+            new StemFilter(new EnglishPossessiveFilter(plain), written, tokens, languageOf(field)));
       }
 
       // A phrase must not run from the headline into the byline.
@@ -114,6 +130,28 @@ final class SearchTerms {
     return FIELD + Stemmers.languageFor(tag);
   }
 
+  private static String languageOf(String field) {
+    return field.substring(FIELD.length());
+  }
+
+  private static boolean isEnglish(String field) {
+    return field.equals(fieldFor(""));
+  }
+
+  /// Whether all of it is in quotation marks.
+  static boolean isQuoted(String typed) {
+    Matcher part = PART.matcher(typed.strip());
+    return part.matches() && part.group(1) == null && isExact(part);
+  }
+
+  static String withoutQuotationMarks(String typed) {
+    return typed.replaceAll("[" + QUOTATION_MARKS + "]", "");
+  }
+
+  private static boolean isExact(Matcher part) {
+    return QUOTATION_MARKS.indexOf(part.group(2).charAt(0)) >= 0;
+  }
+
   /// One clause for each word or phrase. Anything may be typed. What has no word in it matches no
   /// story. A minus sign before a word or a phrase, but not before a figure, rules it out.
   static BooleanQuery queryFor(String typed, IndexReader index) throws IOException {
@@ -122,18 +160,10 @@ final class SearchTerms {
     fields.add(fieldFor(""));
     var all = new BooleanQuery.Builder();
     for (Matcher part = PART.matcher(typed); part.find(); ) {
-      boolean isExact = QUOTATION_MARKS.indexOf(part.group(2).charAt(0)) >= 0;
       var inAny = new BooleanQuery.Builder();
       for (String field : fields) {
-        List<Word> words = wordsIn(part.group(2), field);
-        if (!words.isEmpty()) {
-          inAny.add(phraseOf(words, field, isExact), Occur.SHOULD);
-        }
-        if (LONG_FIGURE.matcher(part.group(2)).matches() && !field.equals(fieldFor(""))) {
-          for (String grouped : spellingsOf(part.group(2)).subList(1, 3)) {
-            inAny.add(phraseOf(wordsIn(grouped, field), field, true), Occur.SHOULD);
-          }
-        }
+        soughtIn(part.group(2), field, isExact(part))
+            .forEach(it -> inAny.add(phraseOf(it, field), Occur.SHOULD));
       }
       BooleanQuery query = inAny.build();
       if (!query.clauses().isEmpty() && part.group(1) != null) {
@@ -145,26 +175,49 @@ final class SearchTerms {
     return all.build();
   }
 
-  /// As typed, and with its thousands set apart by full stops and by spaces, as most languages do.
-  static List<String> spellingsOf(String typed) {
-    return Stream.of("", ".", " ")
-        .map(separator ->
-            LONG_FIGURE
-                .matcher(typed)
-                .replaceAll(it -> it.group().replaceAll("(?<=.)(?=(...)+$)", separator)))
-        .toList();
+  /// The words of each spelling that has any.
+  static List<List<Sought>> soughtIn(String typed, String field, boolean isExact)
+      throws IOException {
+    var phrases = new LinkedHashSet<List<Sought>>();
+    List<String> others = Spellings.besides(typed, isEnglish(field));
+    for (String spelling : Stream.concat(Stream.of(typed), others.stream()).toList()) {
+      var phrase = new ArrayList<Sought>();
+      for (Word word : wordsIn(spelling, field)) {
+        Optional<String> only =
+            word.marked(StemFilter.NEGATIVE)
+                .or(() -> word.marked(StemFilter.GROUP).filter(_ -> !spelling.equals(typed)))
+                .or(() -> Optional.of(word.exact()).filter(_ -> isExact));
+        phrase.add(
+            new Sought(
+                word.step,
+                only.isPresent() ? Set.of(only.get()) : withAnyEnding(word, languageOf(field))));
+      }
+      phrases.add(phrase);
+    }
+    return phrases.stream().filter(it -> !it.isEmpty()).toList();
+  }
+
+  private static Set<String> withAnyEnding(Word word, String language) throws IOException {
+    var stems = new TreeSet<>(PossibleStems.of(word.exact(), language));
+    stems.add(word.stem());
+    if (!Stemmers.hasEnglishEndings(language)) {
+      // A stemmer may take the end of a bare word for an ending, as in Turkish "seçim".
+      stems.add(word.exact());
+    }
+    // A word that is its own stem is indexed with no mark.
+    var terms = new TreeSet<>(stems);
+    terms.add(word.exact());
+    stems.forEach(it -> terms.add(StemFilter.MARK + it));
+    return terms;
   }
 
   /// Unquoted words are phrases too: "U.S.-led" is several, and so is any word of Chinese.
-  private static Query phraseOf(List<Word> words, String field, boolean isExact) {
+  private static Query phraseOf(List<Sought> words, String field) {
     var phrase = new MultiPhraseQuery.Builder();
-    for (Word word : words) {
-      // A word that is its own stem is indexed with no mark.
-      Stream<String> terms =
-          isExact
-              ? Stream.of(word.exact())
-              : Stream.of(word.exact(), word.stem(), StemFilter.MARK + word.stem());
-      phrase.add(terms.distinct().map(it -> new Term(field, it)).toArray(Term[]::new));
+    int position = -1;
+    for (Sought word : words) {
+      position += word.step;
+      phrase.add(word.terms.stream().map(it -> new Term(field, it)).toArray(Term[]::new), position);
     }
     return phrase.build();
   }
@@ -174,14 +227,14 @@ final class SearchTerms {
   static List<Stretch> stretchesOf(String text, int words) throws IOException {
     var starts = new ArrayDeque<Integer>();
     var stretches = new ArrayList<Stretch>();
-    var tokenizer = new StandardTokenizer();
-    tokenizer.setReader(new StringReader(text));
-    try (var tokens = new WordSplitter(tokenizer)) {
+    try (var tokens = new BetweenWords(false)) {
+      tokens.setReader(new StringReader(text));
       var offset = tokens.addAttribute(OffsetAttribute.class);
       tokens.reset();
       for (int count = 0; tokens.incrementToken(); count++) {
         if (count % words == 0) {
-          starts.add(offset.startOffset());
+          // What comes before the first word may be its minus sign.
+          starts.add(count == 0 ? 0 : offset.startOffset());
         }
         if (count == (stretches.size() + 1L) * words + SearchQuery.MAX_WORDS_CHARS - 1) {
           stretches.add(new Stretch(starts.remove(), offset.endOffset()));
@@ -198,7 +251,7 @@ final class SearchTerms {
   ///
   /// @param tag the story's language
   static String passage(String text, String typed, String tag) throws IOException {
-    List<Word> wanted = wantedIn(typed, tag);
+    List<Set<String>> wanted = wantedIn(typed, tag);
     List<Word> hits = hitsIn(text, wanted, tag);
     int best = 0;
     long most = 0;
@@ -221,7 +274,7 @@ final class SearchTerms {
 
   /// Whether some words are asked for, and `text` has none of them.
   static boolean lacksAll(String text, String typed, String tag) throws IOException {
-    List<Word> wanted = wantedIn(typed, tag);
+    List<Set<String>> wanted = wantedIn(typed, tag);
     return !wanted.isEmpty() && hitsIn(text, wanted, tag).isEmpty();
   }
 
@@ -234,14 +287,16 @@ final class SearchTerms {
         .toList();
   }
 
-  private static List<Word> wantedIn(String typed, String tag) throws IOException {
-    var wanted = new LinkedHashMap<String, Word>();
+  /// The terms that answer each word.
+  private static List<Set<String>> wantedIn(String typed, String tag) throws IOException {
+    var wanted = new LinkedHashSet<Set<String>>();
     for (Matcher part = PART.matcher(typed); part.find(); ) {
       if (part.group(1) == null) {
-        wordsIn(part.group(2), fieldFor(tag)).forEach(it -> wanted.put(it.exact(), it));
+        soughtIn(part.group(2), fieldFor(tag), false)
+            .forEach(words -> words.forEach(it -> wanted.add(it.terms)));
       }
     }
-    return List.copyOf(wanted.values());
+    return List.copyOf(wanted);
   }
 
   /// A line's worth of `text`.
@@ -258,11 +313,10 @@ final class SearchTerms {
         : text.substring(0, maxChars - (Character.isLowSurrogate(text.charAt(maxChars)) ? 1 : 0));
   }
 
-  private static List<Word> hitsIn(String text, List<Word> wanted, String tag) throws IOException {
-    Set<String> exact = wanted.stream().map(Word::exact).collect(Collectors.toSet());
-    Set<String> stems = wanted.stream().map(Word::stem).collect(Collectors.toSet());
-    return wordsIn(
-        text, fieldFor(tag), it -> exact.contains(it.exact()) || stems.contains(it.stem()));
+  private static List<Word> hitsIn(String text, List<Set<String>> wanted, String tag)
+      throws IOException {
+    var any = new Sought(1, wanted.stream().flatMap(Set::stream).collect(Collectors.toSet()));
+    return wordsIn(text, fieldFor(tag), any::finds);
   }
 
   static List<Word> wordsIn(String text, String field) throws IOException {
@@ -278,14 +332,13 @@ final class SearchTerms {
       var offset = tokens.addAttribute(OffsetAttribute.class);
       tokens.reset();
       for (boolean hasMore = tokens.incrementToken(); hasMore; ) {
-        String exact = term.toString();
-        var word = new Word(exact, exact, offset.startOffset(), offset.endOffset());
-        hasMore = tokens.incrementToken();
-        if (hasMore && step.getPositionIncrement() == 0) {
-          String stem = term.toString().substring(StemFilter.MARK.length());
-          word = new Word(exact, stem, word.from(), word.to());
+        var terms = new ArrayList<String>(2);
+        var word =
+            new Word(step.getPositionIncrement(), terms, offset.startOffset(), offset.endOffset());
+        do {
+          terms.add(term.toString());
           hasMore = tokens.incrementToken();
-        }
+        } while (hasMore && step.getPositionIncrement() == 0 && offset.startOffset() == word.from);
         if (isKept.test(word)) {
           words.add(word);
         }

@@ -13,7 +13,8 @@ import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 /// that join words without spaces are cut into letters, as Chinese is, so that a word is found as a
 /// phrase.
 final class WordSplitter extends TokenFilter {
-  private static final String UNSPACED = "\\p{sc=Thai}\\p{sc=Lao}\\p{sc=Khmer}\\p{sc=Myanmar}";
+  private static final String UNSPACED =
+      "[\\p{sc=Thai}\\p{sc=Lao}\\p{sc=Khmer}\\p{sc=Myanmar}&&\\P{Nd}]";
 
   /// Their letters can be spelled as one code point or as several.
   private static final String SYLLABIC = "\\p{sc=Katakana}\\p{sc=Hangul}";
@@ -27,7 +28,7 @@ final class WordSplitter extends TokenFilter {
 
   private static final Pattern PART =
       Pattern.compile(
-          "[%1$s]|(?=[%2$s])\\X|(?:(?!%3$s)[^:\\x{202f}\\p{Pc}%1$s%2$s])++"
+          "[%1$s]\\p{M}*+|(?=[%2$s])\\X|(?:(?!%3$s)[^:\\x{202f}\\p{Pc}%1$s%2$s])++"
               .formatted(UNSPACED, SYLLABIC, FULL_STOP));
   private static final char FIRST_THAI = 0xe00;
 

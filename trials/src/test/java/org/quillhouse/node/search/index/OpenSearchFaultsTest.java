@@ -20,28 +20,14 @@ final class OpenSearchFaultsTest {
 
   @Test
   @KnownBug("is found")
-  void anotherEndingIsFoundThoughTheSearchHasNoAccents() throws IOException {
-    assertThat(finds("pt", "A eleição acabou.", "eleicoes")).as("is found").isTrue();
+  void anotherEndingIsFoundThoughTheStoryHasNoAccents() throws IOException {
+    assertThat(finds("pt", "As eleicoes acabaram.", "eleição")).as("is found").isTrue();
   }
 
   @Test
   @KnownBug("is found")
-  void aTurkishPluralIsFoundByItsSingular() throws IOException {
-    assertThat(finds("tr", "seçimler", "seçim")).as("is found").isTrue();
-  }
-
-  @Test
-  @KnownBug("is found")
-  void aPhraseDoesNotRunIntoTheNextParagraph() throws IOException {
-    assertThat(finds("en", "He met the prime.\nMinister resigns.", "\"prime minister resigns\""))
-        .as("is found")
-        .isFalse();
-  }
-
-  @Test
-  @KnownBug("is found")
-  void aNegativeFigureDoesNotFindAPositiveOne() throws IOException {
-    assertThat(finds("en", "It is 5 degrees.", "-5")).as("is found").isFalse();
+  void anEndingIsFoundThoughItsStemmerDoesNotKnowIt() throws IOException {
+    assertThat(finds("da", "året", "år")).as("is found").isTrue();
   }
 
   private boolean finds(String language, String text, String sought) throws IOException {
