@@ -59,13 +59,18 @@ record FieldChanges(JsonNode body) {
   /// The entity tag of that view. It names the changes, and not the values, so an old tag never
   /// fits again.
   static String tagOf(History saved, WriteCount count) {
+    return count.tag(digestOf(saved.fieldChanges().stream()));
+  }
+
+  /// The part of a tag that names these changes of a story's fields.
+  static String digestOf(Stream<Edit.Field> fieldChanges) {
     List<String> changes =
-        saved.fieldChanges().stream()
+        fieldChanges
             .filter(it -> NAMES.contains(it.name()) || StoryState.mayBeChangedBy(it))
             .map(StoryState::idOf)
             .sorted()
             .toList();
-    return count.tag(TextHash.sha256(changes.toString()));
+    return TextHash.sha256(changes.toString());
   }
 
   /// The member of that view which shows a field.

@@ -41,7 +41,8 @@ final class FieldRoutes {
         TextRenderer.contentOf(read)
             .filter(it -> StoryExistence.exists(TextSnapshot.of(it)))
             .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
-    return answerWith(saved, ports.counts().countOf(story, Part.FIELDS, saved.fieldChanges()));
+    WriteCount count = ports.counts().countOf(story, Part.FIELDS, saved.fieldChanges());
+    return answerWith(saved, FieldChanges.tagOf(saved, count));
   }
 
   ApiResponse patch(ApiRequest request) throws InterruptedException {
@@ -62,12 +63,11 @@ final class FieldRoutes {
     try (var loan = loans.open(request.user())) {
       TurnTaker.Done done =
           ports.turnsAt(Part.FIELDS, WriteCaller.of(request), loan, onAuthorFree).land(write);
-      return answerWith(done.story(), done.count());
+      return answerWith(done.story(), write.tagAfter(done));
     }
   }
 
-  private static ApiResponse answerWith(History saved, WriteCount count) {
-    return ApiResponse.json(FieldChanges.viewOf(saved))
-        .with("ETag", FieldChanges.tagOf(saved, count));
+  private static ApiResponse answerWith(History saved, String tag) {
+    return ApiResponse.json(FieldChanges.viewOf(saved)).with("ETag", tag);
   }
 }

@@ -8,7 +8,8 @@ import org.quillhouse.sync.PutField;
 /// record exactly if it has the changes, also after a restore.
 ///
 /// @param request a hash of all that was asked, by which a retry is known
-/// @param text the SHA-256 of the text that a PUT sent, and empty for a PATCH
+/// @param text the SHA-256 of the text that a PUT sent, or the [FieldChanges#digestOf] what a PATCH
+///   of fields left. It is empty for a PATCH of a text, and for one of fields before 0.5.0.
 record WriteRecord(Part part, String request, String text) {
   private static final int REQUEST_DIGITS = 24;
 

@@ -262,7 +262,7 @@ public final class WriteOracle {
       boolean isWritten = now.changes() > 0 || (kind != Kind.FIELD && now.writes() > 0);
       return isWritten ? new Outcome(428, state) : making(request.value(), true, index, state);
     } else if (retried.isPresent()) {
-      return showing(kind == Kind.TEXT ? retried.get().moment() : now, index, state);
+      return showing(retried.get().moment(), index, state);
     } else if (isPut(request)) {
       return named.writes() == now.writes() && named.value().equals(now.value())
           ? making(request.value(), !isSame, index, state)

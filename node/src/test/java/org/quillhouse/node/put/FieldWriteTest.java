@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.node.http.RacingRequests.Calls;
 import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.SourceFields;
 import org.quillhouse.sync.StoryState;
@@ -97,6 +100,31 @@ class FieldWriteTest {
     assertThat(set("{'state':'draft'}", desk.fieldsTag())).isEqualTo(200);
 
     assertThat(StoryState.of(desk.read())).isEqualTo(StoryState.DRAFT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'desk':'sport'}", "{'state':'ready','subjects':['15000000']}", "{}"})
+  void aRepeatedPatchGetsItsOwnTagAndNotThatOfARival(String json) {
+    for (Runnable rival :
+        List.<Runnable>of(
+            () -> desk.statusOf(desk.setFields("bob", "{'slug':'QUAKE'}", desk.fieldsTag())),
+            () -> desk.statusOf(desk.setFields("bob", "{}", desk.fieldsTag())),
+            () -> desk.story.setField(new Author("ana", 1), "byline", "Ana", 0))) {
+      String before = desk.fieldsTag();
+      String own = tagAfter(json, before);
+      assertThat(own).isEqualTo(desk.fieldsTag());
+      assertThat(tagAfter(json, before)).isEqualTo(own);
+
+      rival.run();
+
+      assertThat(tagAfter(json, before)).isEqualTo(own);
+      assertThat(set("{'slug':'OTHER','byline':'Eve'}", own)).isEqualTo(412);
+    }
+  }
+
+  private String tagAfter(String json, String ifMatch) {
+    FieldWrite write = desk.setFields("eve", json, ifMatch);
+    return write.tagAfter(desk.land(write, Calls.DIRECT));
   }
 
   private int set(String json, String... ifMatch) {

@@ -88,8 +88,8 @@ class LinearizableWritesTest {
       return SAVED;
     }
     String body = "{'desk':'" + request.value() + "'}";
-    TurnTaker.Done done = desk.land(desk.setFields(request.user(), body, tagsIn(request)), calls);
-    return Answer.of(200, FieldChanges.tagOf(done.story(), done.count()));
+    FieldWrite write = desk.setFields(request.user(), body, tagsIn(request));
+    return Answer.of(200, write.tagAfter(desk.land(write, calls)));
   }
 
   private static String[] tagsIn(Request request) {
