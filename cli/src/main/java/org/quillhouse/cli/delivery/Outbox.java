@@ -173,7 +173,12 @@ final class Outbox {
     return item.refusals >= REFUSALS_BEFORE_GIVING_WAY
         && (item.revisions.getFirst().kind() != SignOffKind.CORRECTION
             || (nowMillis - item.firstRefusalMillis >= CORRECTION_PATIENCE_MILLIS
-                && isSingledOut(item)));
+                && (isCorrectedAgain(item) || isSingledOut(item))));
+  }
+
+  /// A later correction also says that earlier words were wrong.
+  private static boolean isCorrectedAgain(Item item) {
+    return item.revisions.stream().skip(1).anyMatch(it -> it.kind() == SignOffKind.CORRECTION);
   }
 
   /// Whether the customer has taken another item meanwhile, or is refusing no other.

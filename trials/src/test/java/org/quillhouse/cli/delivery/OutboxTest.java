@@ -58,6 +58,19 @@ class OutboxTest {
   }
 
   @Test
+  void twoRefusedCorrectionsGiveWayToTheNextCorrectionOfEach() {
+    for (String story : List.of("toll", "verdict")) {
+      owe(story, 2, SignOffKind.CORRECTION);
+      owe(story, 3, SignOffKind.CORRECTION);
+    }
+    var refusal = new Outcome.Failed(Outcome.Fault.REFUSED, "400", 0);
+
+    assertThat(Stream.generate(() -> attempt(refusal)).limit(6))
+        .noneMatch(Outbox.Attempt::givesWay);
+    assertThat(Stream.generate(() -> attempt(refusal)).limit(2)).allMatch(Outbox.Attempt::givesWay);
+  }
+
+  @Test
   void aRefusedCorrectionHoldsUpNoHold() {
     owe("toll", 2, SignOffKind.CORRECTION);
     owe("toll", 3, SignOffKind.HOLD);
