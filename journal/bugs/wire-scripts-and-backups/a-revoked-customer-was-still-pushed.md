@@ -14,6 +14,6 @@ We chose "no URL" over "no words, but holds and kills". An admin also revokes to
 **Cost.** A record from 0.4.0 knows only when it first had a URL. If its user was revoked after that, its pushes end at the upgrade, until a `customer set`.
 
 **What failed.** The first fix counted every stored revocation. A second tester showed that the upgrade then silently ended the pushes, kills included, of a customer whose token had once been replaced. So only a revocation by this release ends pushes (`RevocationsTest`).
-The same tester showed that a restore resumed the pushes of a customer revoked since the backup, and ended those of one that had been set again. `revoke` now leaves a note in the operator's folder as `customer set` does, and a restore repeats the later of the two (`ConfirmTest.aRestoreEndsAndResumesPushesAsTheOperatorLastDid`). After a rebuild, the second case is still open.
+The same tester showed that a restore resumed the pushes of a customer revoked since the backup, and ended those of one that had been set again. `revoke` now leaves a note in the operator's folder as `customer set` does, and a restore repeats the later of the two (`ConfirmTest.aRestoreEndsAndResumesPushesAsTheOperatorLastDid`). [A rebuild needed the same](a-rebuild-got-pushes-wrong.md).
 
 **Test.** `DeliveryTest.aRevokedCustomerIsPushedNothingUntilItIsSetAgain`.

@@ -36,7 +36,7 @@ final class RevokeCommand implements Runnable {
     }
     // The name is revoked even if it is in doubt: in an emergency that must not wait for an answer.
     Outcome outcome = revoke(dir.folder());
-    if (outcome.endsPushes()) {
+    if (outcome.endsPushes() || new CustomerNotes(dir.folder().path()).hasRecordOf(user)) {
       note(outcome);
     }
     doubtIfUnknown(dir.folder());
@@ -50,7 +50,7 @@ final class RevokeCommand implements Runnable {
     }
   }
 
-  /// A restore voids every token, but would resume a customer's pushes.
+  /// A restore or a rebuild that loses the revocation would resume a customer's pushes.
   private void note(Outcome outcome) {
     long second = Instant.parse(outcome.revokedAt()).getEpochSecond();
     try {

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,9 +21,8 @@ import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.config.KeyRing;
 import org.quillhouse.node.config.SetupException;
-import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.signoff.customer.Customer;
-import org.quillhouse.node.token.Revocations;
+import org.quillhouse.node.signoff.customer.PushRevocation;
 import org.quillhouse.sync.node.env.ReceiptKey;
 
 /// The clusters that a restored one carries on: the one that made the backup, those that the
@@ -112,13 +110,9 @@ final class EarlierClusters {
     return CustomerNotes.setSince(began, realFolders());
   }
 
-  /// The orders by which those clusters have since ended customers' pushes.
-  Map<String, GossipMap.Entry> laterRevocations() throws IOException {
-    var orders = new HashMap<String, GossipMap.Entry>();
-    for (CustomerNotes.Revoked revoked : CustomerNotes.revokedSince(began, realFolders())) {
-      orders.putAll(Revocations.order(revoked.name(), revoked.epochSeconds()));
-    }
-    return orders;
+  /// How those clusters have ended and resumed customers' pushes.
+  Map<String, PushRevocation> revocations() throws IOException {
+    return CustomerNotes.revocationsIn(realFolders());
   }
 
   void copyLaterCustomersTo(ClusterFolder restored) throws IOException {
@@ -141,8 +135,8 @@ final class EarlierClusters {
     return found.stream().filter(this::isReal).map(ClusterFolder::path).toList();
   }
 
-  /// Throws if another cluster has archived more, or set customers. Only the operator knows whether
-  /// that was a rehearsal, and either wrong guess does harm.
+  /// Throws if another cluster has archived more, or set or revoked customers. Only the operator
+  /// knows whether that was a rehearsal, and either wrong guess does harm.
   ///
   /// @param isKnown whether the restored cluster will have an archiving anyway
   /// @param isPurged the same for a purge
@@ -171,6 +165,11 @@ final class EarlierClusters {
       }
       if (!customers.isEmpty()) {
         deeds.add("run `customer set` for " + String.join(", ", customers));
+      }
+      List<String> revoked =
+          new CustomerNotes(folder.path()).revokedLaterThanIn(began, realFolders());
+      if (!revoked.isEmpty()) {
+        deeds.add("revoked " + String.join(", ", revoked));
       }
       if (!deeds.isEmpty()) {
         throw new SetupException(

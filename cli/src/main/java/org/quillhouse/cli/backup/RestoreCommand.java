@@ -34,6 +34,7 @@ import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.Erasure;
 import org.quillhouse.node.signoff.WireInBackup;
+import org.quillhouse.node.signoff.customer.PushRevocation;
 import org.quillhouse.node.signoff.customer.WireLoss;
 import org.quillhouse.node.token.Revocations;
 import org.quillhouse.sync.node.env.ReceiptKey;
@@ -165,7 +166,7 @@ public final class RestoreCommand implements Runnable {
           }
           secret = secret.keepingCustomersOf(earlier.ringOfOrigin());
         }
-        wire.repeatCustomers(earlier.laterCustomers(), found.orders());
+        wire.repeatCustomers(earlier.laterCustomers(), earlier.revocations());
       } catch (IOException | RuntimeException e) {
         for (ClusterFile.Entry node : startable) {
           DurableFiles.move(hidden(node), Path.of(node.config()));
@@ -202,7 +203,8 @@ public final class RestoreCommand implements Runnable {
       orders.putAll(purges);
       // A revoked customer's pushes stay ended, whether or not any token is kept.
       orders.putAll(Revocations.among(found.orders()));
-      earlier.laterRevocations().forEach((key, it) -> orders.merge(key, it, GossipMap::later));
+      PushRevocation.ordersFor(earlier.revocations())
+          .forEach((key, it) -> orders.merge(key, it, GossipMap::later));
       orders.putAll(wire.orders());
       found.moment().ifPresent(it -> orders.putAll(WireLoss.backedUpAt(it.began())));
       if (earlier.lacksFolder()) {

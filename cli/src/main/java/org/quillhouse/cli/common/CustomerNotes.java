@@ -13,10 +13,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.quillhouse.node.config.DurableFiles;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.signoff.customer.Customer;
+import org.quillhouse.node.signoff.customer.PushRevocation;
 import org.quillhouse.node.signoff.item.SignedText;
 import tools.jackson.core.JacksonException;
 
@@ -31,7 +34,8 @@ public record CustomerNotes(Path clusterFolder) {
   /// @param epochSeconds as the cluster ordered it
   public record Revoked(Instant at, String name, long epochSeconds) {}
 
-  private record Note(Instant at, Customer customer) {
+  /// @param issuedAt as in a [PushRevocation]. Notes from before 0.5.0 lack it.
+  private record Note(Instant at, Customer customer, long issuedAt) implements Json.OfAnyRelease {
     String name() {
       return customer.terms().name();
     }
@@ -56,8 +60,8 @@ public record CustomerNotes(Path clusterFolder) {
     }
   }
 
-  public void save(Customer customer, Instant now) throws IOException {
-    write(new Note(now, customer.withPastEndedAt(now)));
+  public void save(Customer customer, long issuedAt, Instant now) throws IOException {
+    write(new Note(now, customer.withPastEndedAt(now), issuedAt));
   }
 
   public void save(Revoked revoked) throws IOException {
@@ -65,20 +69,46 @@ public record CustomerNotes(Path clusterFolder) {
     DurableFiles.writeSecret(fileOf(revoked.name, REVOKED_SUFFIX), Json.pretty(revoked));
   }
 
-  /// The revocations since `time` that no later record has undone, earliest first.
-  public static List<Revoked> revokedSince(Instant time, List<Path> clusterFolders)
+  public boolean hasRecordOf(String name) {
+    return Files.exists(fileOf(name, SUFFIX));
+  }
+
+  /// What these folders know of each customer's revocation. A record undoes any that was noted
+  /// before it, though a cluster that had lost that one could not tell it so.
+  public static Map<String, PushRevocation> revocationsIn(List<Path> clusterFolders)
       throws IOException {
-    List<Note> notes = since(time, clusterFolders);
+    List<Note> notes = since(Instant.MIN, clusterFolders);
+    var known = new TreeMap<String, PushRevocation>();
+    for (Note note : notes) {
+      known.merge(note.name(), new PushRevocation(0, note.issuedAt), PushRevocation::with);
+    }
+    for (Revoked it : revokedIn(clusterFolders)) {
+      boolean isUndone =
+          notes.stream().anyMatch(n -> n.name().equals(it.name) && n.at.isAfter(it.at));
+      var revocation = new PushRevocation(it.epochSeconds, isUndone ? it.epochSeconds + 1 : 0);
+      known.merge(it.name, revocation, PushRevocation::with);
+    }
+    return known;
+  }
+
+  /// The customers whose last revocation here is later than any in the other folders.
+  public List<String> revokedLaterThanIn(Instant time, List<Path> others) throws IOException {
+    Map<String, PushRevocation> known = revocationsIn(others);
+    return revokedIn(List.of(clusterFolder)).stream()
+        .filter(it -> !it.at.isBefore(time))
+        .filter(
+            it -> it.epochSeconds > known.getOrDefault(it.name, PushRevocation.NONE).revokedAt())
+        .map(Revoked::name)
+        .toList();
+  }
+
+  /// Earliest first.
+  private static List<Revoked> revokedIn(List<Path> clusterFolders) throws IOException {
     var all = new ArrayList<Revoked>();
     for (Path each : clusterFolders) {
       all.addAll(new CustomerNotes(each).all(REVOKED_SUFFIX, Revoked.class));
     }
-    return all.stream()
-        .filter(it -> !it.at.isBefore(time))
-        .filter(
-            it -> notes.stream().noneMatch(n -> n.name().equals(it.name) && n.at.isAfter(it.at)))
-        .sorted(Comparator.comparing(Revoked::at))
-        .toList();
+    return all.stream().sorted(Comparator.comparing(Revoked::at)).toList();
   }
 
   /// Keeps what a restore repeats, for a later restore of the same backup.
@@ -86,8 +116,10 @@ public record CustomerNotes(Path clusterFolder) {
     for (Note note : since(time, clusterFolders)) {
       write(note);
     }
-    for (Revoked revoked : revokedSince(time, clusterFolders)) {
-      save(revoked);
+    for (Revoked revoked : revokedIn(clusterFolders)) {
+      if (!revoked.at.isBefore(time)) {
+        save(revoked);
+      }
     }
   }
 
@@ -136,7 +168,7 @@ public record CustomerNotes(Path clusterFolder) {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(folder(), "*" + suffix)) {
       for (Path file : files) {
         try {
-          notes.add(Json.MAPPER.readValue(Files.readAllBytes(file), type));
+          notes.add(Json.readAnswer(Files.readAllBytes(file), type));
         } catch (JacksonException e) {
           throw new IOException(
               file + " is damaged; delete it, and repeat its `customer set` or `revoke`", e);

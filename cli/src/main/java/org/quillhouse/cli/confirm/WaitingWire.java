@@ -1,6 +1,7 @@
 package org.quillhouse.cli.confirm;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +24,7 @@ import org.quillhouse.node.signoff.customer.WireLoss;
 final class WaitingWire implements Waiting {
   @Override
   public Optional<Proposal> propose(AdminClient admin, ClusterFolder folder) {
-    List<Customer> noted = notedIn(folder);
-    var request = new ConfirmRoutes.Request(noted, "");
+    ConfirmRoutes.Request request = notedIn(folder);
     return Optional.ofNullable(
             admin
                 .askAny("POST", ConfirmRoutes.PROPOSAL, request, ConfirmRoutes.Answer.class)
@@ -34,15 +34,18 @@ final class WaitingWire implements Waiting {
                 linesOf(it),
                 questionsOn(it),
                 () -> {
-                  var shown = new ConfirmRoutes.Request(noted, it.tag());
+                  var shown =
+                      new ConfirmRoutes.Request(request.noted(), request.revocations(), it.tag());
                   admin.askAny("POST", ConfirmRoutes.CONFIRMATION, shown, Map.class);
                   return "Customers get words again.";
                 }));
   }
 
-  private static List<Customer> notedIn(ClusterFolder folder) {
+  private static ConfirmRoutes.Request notedIn(ClusterFolder folder) {
     try {
-      return CustomerNotes.setSince(Instant.MIN, List.of(folder.path()));
+      List<Path> own = List.of(folder.path());
+      return new ConfirmRoutes.Request(
+          CustomerNotes.setSince(Instant.MIN, own), CustomerNotes.revocationsIn(own), "");
     } catch (IOException e) {
       throw new SetupException("cannot read the customers in " + folder.path(), e);
     }
@@ -80,6 +83,9 @@ final class WaitingWire implements Waiting {
     for (WireProposal.Line line : proposal.records()) {
       Customer.Terms terms = line.customer().terms();
       lines.add("  %s: %s".formatted(terms.name(), wordsFor(terms)));
+      if (proposal.revoked().contains(terms.name())) {
+        lines.add("    It is revoked, so nothing is pushed to it until a `customer set`.");
+      }
       if (line.isPutBack()) {
         lines.add(
             "    The cluster lacks this. It is put back from this folder's last `customer set`.");

@@ -143,9 +143,10 @@ public final class CustomerCommand {
         ObjectNode set = admin.askAny("POST", path, condition, terms, ObjectNode.class);
         Customer customer =
             Json.MAPPER.treeToValue(
-                set.deepCopy().without(List.of("tag", "revoked")), Customer.class);
+                set.deepCopy().without(List.of("tag", "revoked", DeliveryRoutes.ISSUED_AT)),
+                Customer.class);
         print(set);
-        notes.save(customer, Instant.now());
+        notes.save(customer, set.path(DeliveryRoutes.ISSUED_AT).asLong(0), Instant.now());
       } catch (IOException e) {
         System.err.println("It is set, but no restore of an earlier backup will repeat it: " + e);
       }

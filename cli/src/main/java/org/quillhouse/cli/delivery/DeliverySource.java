@@ -27,6 +27,7 @@ import org.quillhouse.node.delivery.PushPermit;
 import org.quillhouse.node.delivery.TurnQueue;
 import org.quillhouse.node.http.HttpAnswer;
 import org.quillhouse.node.signoff.FeedRoutes;
+import org.quillhouse.node.signoff.SignOffRoutes;
 import org.quillhouse.node.signoff.customer.CustomerRecords;
 import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.node.token.Tokens;
@@ -148,8 +149,16 @@ final class DeliverySource {
   }
 
   /// The item as customers get it, or a 404 or a 410. Empty if no node gives any of those.
-  Optional<HttpAnswer> item(FeedRoutes.Push push, String format) throws InterruptedException {
-    String path = "/api/stories/" + push.story() + "/sign-offs/" + push.id() + "/" + format;
+  Optional<HttpAnswer> item(FeedRoutes.Push push, PushPermit.Target target)
+      throws InterruptedException {
+    String path =
+        "/api/stories/"
+            + push.story()
+            + "/sign-offs/"
+            + push.id()
+            + "/"
+            + target.format()
+            + (target.isBare() ? "?" + SignOffRoutes.BARE + "=true" : "");
     return shared(
         items,
         path,

@@ -62,7 +62,7 @@ final class Poster {
       return objection.get();
     }
     PushPermit.Target target = Objects.requireNonNull(granted.permit().targets().get(customer));
-    HttpAnswer body = source.item(push, target.format()).orElse(null);
+    HttpAnswer body = source.item(push, target).orElse(null);
     if (body == null) {
       return NOT_YET;
     }

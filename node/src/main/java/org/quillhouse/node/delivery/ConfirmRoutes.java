@@ -1,9 +1,13 @@
 package org.quillhouse.node.delivery;
 
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.BodyLimits;
@@ -14,17 +18,38 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.Customers;
+import org.quillhouse.node.signoff.customer.PushRevocation;
+import org.quillhouse.node.token.Revocations;
+import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.node.access.UserAction;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
 
 /// The wire's part of `quillhouse confirm`: it shows a [WireProposal], and puts in force only the
 /// one that was shown.
-public record ConfirmRoutes(Customers customers, Rebuilds rebuilds) implements Feature {
+public record ConfirmRoutes(Customers customers, Rebuilds rebuilds, InstantSource clock)
+    implements Feature {
   public static final String PROPOSAL = "/api/delivery/proposal";
   public static final String CONFIRMATION = "/api/delivery/confirmation";
 
+  private static final JsonMapper WITH_DEFAULTS =
+      Json.MAPPER
+          .rebuild()
+          .disable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .build();
+
   /// @param noted the records in the operator's folder
+  /// @param revocations what that folder knows of each customer's. It may be left out.
   /// @param tag of the proposal that was shown, or empty to ask for one
-  public record Request(List<Customer> noted, String tag) {}
+  public record Request(List<Customer> noted, Map<String, PushRevocation> revocations, String tag) {
+    public Request {
+      revocations = Objects.requireNonNullElse(revocations, Map.of());
+    }
+
+    PushRevocation revocationOf(String name) {
+      return revocations.getOrDefault(name, PushRevocation.NONE);
+    }
+  }
 
   /// @param proposal null if nothing waits
   public record Answer(@Nullable WireProposal proposal) {}
@@ -60,6 +85,7 @@ public record ConfirmRoutes(Customers customers, Rebuilds rebuilds) implements F
           customers.putBack(line.customer(), had == null ? null : had.getLast());
         }
       }
+      repeatRevocations(asked);
       // A `customer set` may have come in between.
       if (shownProposal(asked, loss).records().stream().anyMatch(WireProposal.Line::isPutBack)) {
         throw changed();
@@ -67,6 +93,18 @@ public record ConfirmRoutes(Customers customers, Rebuilds rebuilds) implements F
       customers.loss().confirm(loss);
     }
     return ApiResponse.json(Map.of());
+  }
+
+  /// A loss can take a revocation, or the `customer set` that undid one and changed nothing else.
+  private void repeatRevocations(Request asked) throws InterruptedException, CoreBusyException {
+    rebuilds.quorum().save(PushRevocation.ordersFor(asked.revocations));
+    Function<String, PushRevocation> known = customers.revocations();
+    for (Map.Entry<String, PushRevocation> noted : asked.revocations.entrySet()) {
+      PushRevocation own = known.apply(noted.getKey());
+      if (own.endsPushes() && !own.with(noted.getValue()).endsPushes()) {
+        customers.resumePushes(noted.getKey(), noted.getValue().issuedAt());
+      }
+    }
   }
 
   private boolean awaitsAdmin() throws InterruptedException, CoreBusyException {
@@ -93,7 +131,13 @@ public record ConfirmRoutes(Customers customers, Rebuilds rebuilds) implements F
 
   private WireProposal proposalFor(Request asked, Rebuilds.Loss loss)
       throws InterruptedException, CoreBusyException {
-    return WireProposal.of(loss, customers.loss(), customers.histories(), asked.noted);
+    Function<String, PushRevocation> known = customers.revocations();
+    return WireProposal.of(
+        loss,
+        customers.loss(),
+        customers.histories(),
+        asked.noted,
+        name -> known.apply(name).with(asked.revocationOf(name)));
   }
 
   private static HttpProblem changed() {
@@ -102,15 +146,26 @@ public record ConfirmRoutes(Customers customers, Rebuilds rebuilds) implements F
         "A customer was set, or a shard rebuilt, since the wire's records were shown. Run this again.");
   }
 
-  private static Request checked(ApiRequest request) {
-    Request asked = request.json(Request.class);
+  private Request checked(ApiRequest request) {
+    Request asked = request.json(WITH_DEFAULTS, Request.class);
     if (asked.noted == null
         || asked.tag == null
         || !asked.noted.stream().allMatch(ConfirmRoutes::isWhole)) {
       throw HttpProblem.badRequest("This needs a tag, and a list of whole records.");
     }
+    if (asked.revocations.size() > Revocations.MAX_USERS
+        || !asked.revocations.entrySet().stream()
+            .allMatch(it -> Tokens.isValidUser(it.getKey()) && isPast(it.getValue()))) {
+      throw HttpProblem.badRequest("Each revocation needs a user's name, and times that are past.");
+    }
     asked.noted.forEach(it -> DeliveryRoutes.checked(it.terms()));
     return asked;
+  }
+
+  /// A revocation cannot be taken back, so one that is dated ahead would void future tokens.
+  private boolean isPast(@Nullable PushRevocation it) {
+    return it != null
+        && Math.max(it.revokedAt(), it.issuedAt()) <= clock.instant().getEpochSecond() + 1;
   }
 
   private static boolean isWhole(@Nullable Customer it) {

@@ -50,6 +50,9 @@ public final class DeliveryRoutes implements Feature {
   public static final String PERMITS = "/api/delivery/permits";
   public static final String PUSHED = "/api/delivery/customers";
 
+  /// Has [PushRevocation#issuedAt] in the answer to setting a customer that was ever revoked.
+  public static final String ISSUED_AT = "issuedAt";
+
   private static final int MAX_NAMES = 200;
 
   /// As for the alert.
@@ -149,7 +152,11 @@ public final class DeliveryRoutes implements Feature {
       // So that whatever is signed off after the answer comes after that end.
       Thread.sleep(OpenPurchases.CLOCK_MARGIN);
     }
-    return ApiResponse.json(jsonOf(set)).with("ETag", set.tag());
+    ObjectNode json = jsonOf(set);
+    if (set.revocation().revokedAt() > 0) {
+      json.put(ISSUED_AT, set.revocation().issuedAt());
+    }
+    return ApiResponse.json(json).with("ETag", set.tag());
   }
 
   /// Forgetting the filters must not sell a customer the whole wire.
@@ -165,7 +172,7 @@ public final class DeliveryRoutes implements Feature {
 
   private static ObjectNode jsonOf(Customers.Tagged it) {
     ObjectNode json = Json.MAPPER.<ObjectNode>valueToTree(it.customer()).put("tag", it.tag());
-    return it.isRevoked() ? json.put("revoked", true) : json;
+    return it.revocation().endsPushes() ? json.put("revoked", true) : json;
   }
 
   private ApiResponse pushed() throws InterruptedException, CoreBusyException {

@@ -52,5 +52,6 @@ public record PushPermit(
   /// @param ready the customers who are owed no earlier revision any more
   public record Claim(String story, String id, long deliverer, long memory, Set<String> ready) {}
 
-  public record Target(String url, String format, String secret) {}
+  /// @param isBare whether this customer gets the hold or the kill without its words
+  public record Target(String url, String format, String secret, boolean isBare) {}
 }

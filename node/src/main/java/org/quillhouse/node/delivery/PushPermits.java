@@ -81,7 +81,11 @@ public record PushPermits(SignOffStore store, Feed feed) {
     owed.forEach(it ->
         targets.put(
             it.terms().name(),
-            new PushPermit.Target(it.terms().push(), it.terms().format(), it.secret())));
+            new PushPermit.Target(
+                it.terms().push(),
+                it.terms().format(),
+                it.secret(),
+                records.getsBare(it.terms().name(), entitlement))));
     var rivalRevisions = new TreeMap<String, Integer>();
     for (SavedClaim other : claims) {
       int revision = signOffs.revisionIfBefore(id, other.id());

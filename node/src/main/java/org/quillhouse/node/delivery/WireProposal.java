@@ -4,10 +4,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.customer.Customer;
+import org.quillhouse.node.signoff.customer.PushRevocation;
 import org.quillhouse.node.signoff.customer.WireLoss;
 import org.quillhouse.node.signoff.item.SignedText;
 
@@ -17,6 +19,7 @@ import org.quillhouse.node.signoff.item.SignedText;
 /// @param unasked a question that the restore has left to the admin
 /// @param dropped a line for each request whose verdict is lost
 /// @param records all that would be in force, by name
+/// @param revoked those of them whose pushes would have ended
 /// @param tag stays the same for as long as that would, also while it is being put in force
 public record WireProposal(
     Instant lostAt,
@@ -24,6 +27,7 @@ public record WireProposal(
     @Nullable String unasked,
     List<String> dropped,
     List<Line> records,
+    List<String> revoked,
     String tag) {
   /// @param isPutBack whether the cluster has lost it, and only the operator's folder has it
   /// @param noted what that folder has instead, if the cluster had that and then another
@@ -36,22 +40,29 @@ public record WireProposal(
       Rebuilds.Loss loss,
       WireLoss wire,
       Map<String, List<Customer>> histories,
-      List<Customer> noted) {
+      List<Customer> noted,
+      Function<String, PushRevocation> revocations) {
     List<String> dropped = wire.dropped();
     List<Line> records = linesOf(histories, noted);
+    List<String> revoked =
+        records.stream()
+            .map(it -> it.customer.terms().name())
+            .filter(it -> revocations.apply(it).endsPushes())
+            .toList();
     List<List<Object>> settings =
         records.stream()
             .map(it -> List.<Object>of(it.customer.terms(), it.customer.secret()))
             .toList();
     String tag =
         SignedText.sha256Of(
-            Json.MAPPER.writeValueAsString(List.of(loss.rebuild(), dropped, settings)));
+            Json.MAPPER.writeValueAsString(List.of(loss.rebuild(), dropped, settings, revoked)));
     return new WireProposal(
         loss.at(),
         wire.backedUpAt().orElse(null),
         wire.unasked().orElse(null),
         dropped,
         records,
+        revoked,
         tag);
   }
 

@@ -45,6 +45,9 @@ import org.quillhouse.text.edit.Edit;
 /// [ConcurrencyLimit], so that a kill never waits behind a long release, nor an urgent release
 /// behind many readers of drafts.
 public final class SignOffRoutes implements Feature {
+  /// The switch by which a deliverer fetches a hold or a kill [bare][SignOffRecord#bare].
+  public static final String BARE = "bare";
+
   /// Only its writer's clock says when a story was begun.
   private static final Duration LAPTOPS_ARE_AHEAD_BY_AT_MOST = Duration.ofMinutes(5);
 
@@ -369,7 +372,7 @@ public final class SignOffRoutes implements Feature {
     SignOffs signOffs = signOffsOf(request.name("story"));
     SignOffRecord signOff =
         signOffs.findWithStandIns(request.name("id")).orElseThrow(CustomerAccess::notFound);
-    checkBought(request, signOff, signOffs);
+    boolean isBare = checkBought(request, signOff, signOffs);
     if (!request.may(UserAction.READ_OFF_THE_WIRE)) {
       try {
         new CustomerAccess(publisher(), clock).check(signOffs, signOff);
@@ -384,30 +387,32 @@ public final class SignOffRoutes implements Feature {
         // The purchase may have ended, and then the embargo, while this request was under way.
         checkBought(request, signOff, signOffs);
       }
-      return signOffs.forCustomers(signOff.id());
+      SignOffRecord given = signOffs.forCustomers(signOff.id());
+      return isBare || (request.isOn(BARE) && !given.kind().hasWords()) ? given.bare() : given;
     }
     return signOff;
   }
 
-  private void checkBought(ApiRequest request, SignOffRecord signOff, SignOffs signOffs)
+  /// Returns whether the caller gets it only [bare][SignOffRecord#bare].
+  private boolean checkBought(ApiRequest request, SignOffRecord signOff, SignOffs signOffs)
       throws InterruptedException, CoreBusyException {
     if (StandInHold.standsInFor(signOff.id()).isPresent()) {
       // Whoever was listed it can fetch it, though they have bought the item since.
       if (!signOffs.isItemOlderThan(signOff.id(), customers.loss().last())) {
         throw CustomerAccess.notFound();
       }
-      return;
+      return false;
     }
-    Readership readership =
-        customers.readershipOf(request, feeds.current().feed().statementsInReach());
-    switch (readership.read().shareOf(signOff.id(), signOffs)) {
-      case GIVEN -> {}
+    Readership.Rule rule =
+        customers.readershipOf(request, feeds.current().feed().statementsInReach()).read();
+    return switch (rule.shareOf(signOff.id(), signOffs)) {
+      case GIVEN -> rule.getsBare(signOff.id(), signOffs);
       case LEFT_OUT -> throw CustomerAccess.notFound();
       case DELAYED ->
           throw HttpProblem.notNow(
               customers.loss().awaitsAdmin()
                   ? "After a restore or a rebuild, words wait until an admin has confirmed the wire."
                   : "The customers' records are out of reach.");
-    }
+    };
   }
 }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.quillhouse.node.backup.BackupEntry;
@@ -19,11 +18,11 @@ import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.Customers;
+import org.quillhouse.node.signoff.customer.PushRevocation;
 import org.quillhouse.node.signoff.customer.WireLoss;
 import org.quillhouse.node.signoff.feed.FeedLanes;
 import org.quillhouse.node.signoff.feed.RestoredLedgers;
 import org.quillhouse.node.signoff.item.SignOffRecord;
-import org.quillhouse.node.token.Revocations;
 import org.quillhouse.sync.node.Backups;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +43,7 @@ public final class WireInBackup {
   private final Map<String, GossipMap.Entry> orders = new HashMap<>();
   private final Set<String> unreadable = new HashSet<>();
 
-  private ToLongFunction<String> revokedAt = _ -> 0;
+  private Map<String, PushRevocation> revocations = Map.of();
   private List<Customer> laterCustomers = List.of();
 
   public WireInBackup(Instant now) {
@@ -59,10 +58,8 @@ public final class WireInBackup {
   }
 
   /// Has these records set after the backup's own.
-  ///
-  /// @param ownOrders the backup's
-  public void repeatCustomers(List<Customer> later, Map<String, GossipMap.Entry> ownOrders) {
-    revokedAt = user -> Revocations.endOfPushesTo(user, ownOrders::get);
+  public void repeatCustomers(List<Customer> later, Map<String, PushRevocation> noted) {
+    revocations = noted;
     laterCustomers = later;
   }
 
@@ -97,7 +94,7 @@ public final class WireInBackup {
         Backups.signOffsIn(batches).stream().map(it -> it.statement()).toList();
     batches.addAll(
         Backups.batchesOf(
-            Customers.statementsToSet(laterCustomers, revokedAt, statements, random),
+            Customers.statementsToSet(laterCustomers, revocations, statements, random),
             random.nextLong()));
     laterCustomers = List.of();
     return new BackupEntry(entry.story(), batches, entry.time());

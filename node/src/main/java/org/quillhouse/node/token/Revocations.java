@@ -3,8 +3,6 @@ package org.quillhouse.node.token;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.net.peer.GossipMap;
 
 /// For each revoked user, the last second in which a token of theirs that is now void was issued.
@@ -47,13 +45,7 @@ public record Revocations(GossipMap orders) {
 
   /// The second of the revocation that has ended a customer's pushes, or 0.
   public long endOfPushesTo(String user) {
-    return endOfPushesTo(user, orders::get);
-  }
-
-  /// The same, among orders that no node holds.
-  public static long endOfPushesTo(
-      String user, Function<String, GossipMap.@Nullable Entry> orders) {
-    GossipMap.Entry revocation = orders.apply(REVOKED + user);
+    GossipMap.Entry revocation = orders.get(REVOKED + user);
     return revocation != null && revocation.value().equals(ENDS_PUSHES)
         ? revocation.epochSeconds()
         : 0;

@@ -34,7 +34,7 @@ class PosterTest {
       throws IOException, InterruptedException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     String url = "http://127.0.0.1:" + server.getAddress().getPort();
-    var targets = Map.of("times", new PushPermit.Target(url, "ninjs", "whsec_AAAA"));
+    var targets = Map.of("times", new PushPermit.Target(url, "ninjs", "whsec_AAAA", false));
     var permit =
         new PushPermit(targets, List.of(), Set.of(), false, targets.keySet(), Map.of(), List.of());
     server.createContext(

@@ -144,14 +144,14 @@ class WebhooksTest {
   private Outcome postTo(String host, Webhooks webhooks) throws InterruptedException {
     String url = "http://" + host + ":" + receiver.getAddress().getPort();
     return webhooks.post(
-        new PushPermit.Target(url, "ninjs", "whsec_AAAA"), "id", new byte[100], () -> true);
+        new PushPermit.Target(url, "ninjs", "whsec_AAAA", false), "id", new byte[100], () -> true);
   }
 
   private Outcome post(String login, BooleanSupplier isPermitted) throws InterruptedException {
     String url = "http://" + login + "127.0.0.1:" + receiver.getAddress().getPort();
     return new Webhooks(InstantSource.system())
         .post(
-            new PushPermit.Target(url, "ninjs", "whsec_AAAA"),
+            new PushPermit.Target(url, "ninjs", "whsec_AAAA", false),
             "id",
             new byte[100_000],
             isPermitted);

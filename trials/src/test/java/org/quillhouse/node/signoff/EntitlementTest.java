@@ -105,7 +105,6 @@ class EntitlementTest {
   }
 
   @Test
-  @KnownBug("the unbought kill's fields")
   void afterARestoreTheKillOfAnUnboughtItemHasNoneOfItsWords() {
     FakeWire.Ask ask = wire.release("crush");
     ask.fields.put("headline", "Nine dead");
@@ -115,12 +114,19 @@ class EntitlementTest {
     SignOffSummary kill = wire.sign(wire.next(SignOffKind.KILL, older));
     FakeWire.Customer herald = wire.customer();
     herald.readership = readerOf("world", true);
+    FakeWire.Customer buyer = wire.customer();
+    buyer.readership = readerOf("sport", true);
+    FakeWire.Customer unconfirmed = wire.customer();
+    unconfirmed.readership =
+        () -> new CustomerRecords(new TreeMap<>(), true, wire.lastLoss(), true).ruleFor("times");
 
-    assertThat(herald.poll())
-        .filteredOn(it -> it.id().equals(kill.id()))
+    assertThat(buyer.poll().getLast().fields()).containsEntry("headline", "Nine dead");
+    assertThat(Stream.concat(herald.poll().stream(), unconfirmed.poll().stream()))
+        .hasSize(2)
+        .allMatch(it -> it.id().equals(kill.id()) && it.reason().isEmpty())
         .flatExtracting(it -> it.fields().values())
         .as("the unbought kill's fields")
-        .doesNotContain("Nine dead");
+        .isEmpty();
   }
 
   @Test

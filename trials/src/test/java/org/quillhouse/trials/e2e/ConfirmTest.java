@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +93,43 @@ final class ConfirmTest {
   }
 
   @Test
+  void afterARestoreOnlyABuyerGetsTheWordsOfAKill() throws IOException {
+    Path backup = dir.resolve("desk.backup");
+    try (var herald = PushReceiver.start();
+        var times = PushReceiver.start();
+        var old = small().start();
+        var fresh = small().init()) {
+      var eve = userOf(old, "eve", "editor");
+      ApiUser.command(old, "customer", "set", "herald", "--desk", "world", "--push", herald.url());
+      ApiUser.command(old, "customer", "set", "times", "--desk", "sport", "--push", times.url());
+      eve.json("PUT", "/stories/match/text", "He cheated.");
+      eve.setFields("match", "{'desk':'sport','slug':'CHEAT'}");
+      String release = eve.sign("match", "release", null);
+      ApiUser.command(old, "backup", backup.toString());
+      old.kill(old.nodes());
+      fresh.restore(backup).orThrow();
+      fresh.nodes().forEach(fresh::start);
+      fresh.awaitReady();
+      fresh.confirm();
+      Process deliverer = PushReceiver.delivererOf(fresh);
+      try {
+        String kill = userOf(fresh, "eve", "editor").sign("match", "kill", release);
+
+        eventually(() -> assertThat(times.bodies().get(kill)).contains("canceled", "CHEAT"));
+        eventually(() -> assertThat(herald.bodies().get(kill)).contains("canceled"));
+        assertThat(herald.bodies().get(kill)).doesNotContain("CHEAT");
+        var poller = userOf(fresh, "herald", "wire");
+        String item = "/stories/match/sign-offs/" + kill;
+        for (String path : List.of("/wire", item + "/ninjs", item + "/newsml")) {
+          assertThat(poller.send("GET", path, "").body()).contains(kill).doesNotContain("CHEAT");
+        }
+      } finally {
+        Launcher.kill(deliverer);
+      }
+    }
+  }
+
+  @Test
   void aRestoreEndsAndResumesPushesAsTheOperatorLastDid() {
     Path backup = dir.resolve("desk.backup");
     try (var old = small().start();
@@ -137,7 +175,10 @@ final class ConfirmTest {
       assertThat(root.send("POST", "/delivery/confirmation", bodyWith(shown)).status())
           .isEqualTo(412);
       assertThat(
-              root.send("POST", "/delivery/confirmation", "{\"noted\":[null],\"tag\":\"\"}")
+              root.send(
+                      "POST",
+                      "/delivery/confirmation",
+                      "{\"noted\":[null],\"revocations\":{},\"tag\":\"\"}")
                   .status())
           .isEqualTo(400);
       assertThatItWaits(fresh, true);
@@ -218,7 +259,7 @@ final class ConfirmTest {
   }
 
   private static String bodyWith(String tag) {
-    return Json.MAPPER.writeValueAsString(new ConfirmRoutes.Request(List.of(), tag));
+    return Json.MAPPER.writeValueAsString(new ConfirmRoutes.Request(List.of(), Map.of(), tag));
   }
 
   private static int statusOfText(ApiUser customer, String story, String id) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -178,6 +179,40 @@ final class CustomersAfterRestoreTest {
   }
 
   @Test
+  void afterARebuildPushesAreEndedOrResumedAsTheOperatorLastLeftThem() {
+    try (var cluster = small().start()) {
+      Consumer<String> set =
+          name ->
+              ApiUser.command(cluster, "customer", "set", name, "--push", "http://127.0.0.1:9/");
+      for (String name : List.of("back", "gone", "late")) {
+        ApiUser.command(cluster, "token", "--user", name, "--role", "wire");
+        set.accept(name);
+      }
+      ApiUser.command(cluster, "revoke", "back");
+      loseWithTwoDisks(
+          cluster,
+          () -> {
+            set.accept("back");
+            ApiUser.command(cluster, "revoke", "late");
+            return ApiUser.command(cluster, "revoke", "gone");
+          });
+      set.accept("late");
+
+      String shown = cluster.confirm();
+
+      assertThat(ApiUser.command(cluster, "customer", "list").lines())
+          .hasSize(4)
+          .filteredOn(it -> it.contains("\"revoked\":true"))
+          .singleElement()
+          .asString()
+          .contains("gone");
+      assertThat(shown)
+          .containsOnlyOnce("It is revoked")
+          .containsPattern("gone: .*\n +It is revoked");
+    }
+  }
+
+  @Test
   void aCustomerWhoseRecordWasLostWithEveryDiskThatKnewOfItGetsNoUnboughtWords() {
     try (var cluster = small().start()) {
       String record =
@@ -252,7 +287,7 @@ final class CustomersAfterRestoreTest {
           new Customer.Terms(
               "times", new Customer.Purchase(List.of("arts"), List.of(), List.of()), "", "ninjs");
       var dropped = new Customer.Past(Customer.Purchase.EVERYTHING, open);
-      new CustomerNotes(old.dir()).save(new Customer(terms, "", null, List.of(dropped)), open);
+      new CustomerNotes(old.dir()).save(new Customer(terms, "", null, List.of(dropped)), 0, open);
 
       fresh.restore(backup).orThrow();
       Instant started = Instant.now();

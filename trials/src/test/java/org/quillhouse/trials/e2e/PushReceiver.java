@@ -4,7 +4,9 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.quillhouse.trials.cluster.Launcher;
@@ -12,10 +14,10 @@ import org.quillhouse.trials.cluster.LocalCluster;
 
 /// A customer's server that takes every push.
 ///
-/// @param ids of the sign-offs that it has taken
-record PushReceiver(HttpServer server, Set<String> ids) implements AutoCloseable {
+/// @param bodies of the sign-offs that it has taken, by their ids
+record PushReceiver(HttpServer server, Map<String, String> bodies) implements AutoCloseable {
   static PushReceiver start() throws IOException {
-    Set<String> ids = ConcurrentHashMap.newKeySet();
+    var bodies = new ConcurrentHashMap<String, String>();
     HttpServer server =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -23,12 +25,14 @@ record PushReceiver(HttpServer server, Set<String> ids) implements AutoCloseable
             "/",
             exchange -> {
               try (exchange) {
-                ids.add(exchange.getRequestHeaders().getFirst("webhook-id"));
+                bodies.put(
+                    exchange.getRequestHeaders().getFirst("webhook-id"),
+                    new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
                 exchange.sendResponseHeaders(204, -1);
               }
             });
     server.start();
-    return new PushReceiver(server, ids);
+    return new PushReceiver(server, bodies);
   }
 
   /// Starts `quillhouse deliver`.
@@ -38,6 +42,10 @@ record PushReceiver(HttpServer server, Set<String> ids) implements AutoCloseable
                 List.of(Launcher.QUICK_START),
                 List.of("deliver", "--dir", cluster.dir().toString()))
             .redirectError(ProcessBuilder.Redirect.DISCARD));
+  }
+
+  Set<String> ids() {
+    return bodies.keySet();
   }
 
   String url() {

@@ -38,6 +38,11 @@ public record CustomerRecords(
       }
 
       @Override
+      public boolean getsBare(String id, SignOffs signOffs) {
+        return CustomerRecords.this.getsBare(user, entitlementTo(id, signOffs));
+      }
+
+      @Override
       public boolean mayHaveChangedSince(SignOffRecord signOff) {
         return CustomerRecords.this.mayHaveChangedSince(user, signOff);
       }
@@ -63,6 +68,18 @@ public record CustomerRecords(
     return entitlement.isStop() && isKnown && entitlement.includes(customer)
         ? Readership.Share.GIVEN
         : Readership.Share.DELAYED;
+  }
+
+  /// Whether the user, if given this sign-off, gets it [bare][SignOffRecord#bare]. Until the
+  /// records are confirmed, a user who has none may have lost one.
+  public boolean getsBare(String user, Entitlement entitlement) {
+    Customer customer = byName.get(user);
+    if (customer != null) {
+      return entitlement.isUnboughtStopFor(customer);
+    }
+    return entitlement.isStop()
+        && !user.equals(DELIVERER)
+        && (awaitAdmin || (!areCurrent && entitlement.mayBeAnywhere()));
   }
 
   /// Those of [#pushed] that are given this sign-off now.

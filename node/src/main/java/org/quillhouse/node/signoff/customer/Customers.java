@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
@@ -77,17 +77,16 @@ public final class Customers {
       return new Tagged(
           Objects.requireNonNull(byName.get(name)),
           "\"" + writes.get(name) + (revokedAt == 0 ? "" : "-" + revokedAt) + "\"",
-          isRevoked(name, revokedAt));
+          revocationOf(name, revokedAt));
     }
 
-    boolean isRevoked(String name, long revokedAt) {
-      return revokedAt > 0 && issuedAt.getOrDefault(name, 0L) <= revokedAt;
+    PushRevocation revocationOf(String name, long revokedAt) {
+      return new PushRevocation(revokedAt, issuedAt.getOrDefault(name, 0L));
     }
   }
 
   /// @param tag as `If-Match` must give it to replace the record
-  /// @param isRevoked whether its user has been revoked since it was set, which ends its pushes
-  public record Tagged(Customer customer, String tag, boolean isRevoked) {}
+  public record Tagged(Customer customer, String tag, PushRevocation revocation) {}
 
   private final CachedLedger<Records> ledger;
   private final StatementStore statements;
@@ -107,18 +106,16 @@ public final class Customers {
   }
 
   /// What to add to a backup's `statements` of [#STORED_AS], so that it has these records too.
-  ///
-  /// @param revokedAt the second of each one's revocation in the backup, or 0. Its record undoes
-  ///   that.
   public static List<String> statementsToSet(
       List<Customer> later,
-      ToLongFunction<String> revokedAt,
+      Map<String, PushRevocation> revocations,
       List<String> statements,
       RandomGenerator random) {
     var all = new ArrayList<>(statements);
     for (Customer customer : later) {
       var known = new Ledger(all);
-      String value = Entry.of(customer, revokedAt.applyAsLong(customer.terms().name()) + 1);
+      PushRevocation noted = revocations.getOrDefault(customer.terms().name(), PushRevocation.NONE);
+      String value = Entry.of(customer, noted.issuedAt());
       all.addAll(
           known.statementsToAdd(
               SettingEntries.next(known, Rebuilds.NONE, value), random.nextLong()));
@@ -144,7 +141,8 @@ public final class Customers {
   private SortedMap<String, Customer> inForce(Records records) {
     List<String> revoked =
         records.byName.keySet().stream()
-            .filter(name -> records.isRevoked(name, revocations.endOfPushesTo(name)))
+            .filter(
+                name -> records.revocationOf(name, revocations.endOfPushesTo(name)).endsPushes())
             .toList();
     if (revoked.isEmpty()) {
       return records.byName;
@@ -207,6 +205,22 @@ public final class Customers {
       boolean isUnchanged = present == null || (known != null && present.isSetLike(known));
       return Optional.of(Entry.of(lost, null)).filter(_ -> isUnchanged);
     });
+  }
+
+  /// What the cluster knows of it. Throws a 503 if the records' homes are out of reach.
+  public Function<String, PushRevocation> revocations()
+      throws InterruptedException, CoreBusyException {
+    Records records = ledger.readFrom(statements);
+    return name -> records.revocationOf(name, revocations.endOfPushesTo(name));
+  }
+
+  /// Repeats a lost `customer set` as far as it undid a revocation.
+  public void resumePushes(String name, long issuedAt)
+      throws InterruptedException, CoreBusyException {
+    ledger.change(records ->
+        Optional.ofNullable(records.byName.get(name))
+            .filter(_ -> records.revocationOf(name, 0).issuedAt() < issuedAt)
+            .map(it -> Entry.of(it, issuedAt)));
   }
 
   private void announceIfFirst() throws InterruptedException, CoreBusyException {

@@ -12,8 +12,9 @@ import org.quillhouse.node.signoff.item.StandInHold;
 /// though its desk or their purchase has changed since. So does an update that withdraws one of
 /// those.
 ///
-/// After a loss, anybody may have had any older item. So everybody gets its holds and kills, and
-/// whoever does not get its correction gets a [StandInHold].
+/// After a loss, anybody may have had any older item. So everybody gets its holds and kills, which
+/// are [bare][SignOffRecord#bare] for those who are not known to have had it. And whoever does not
+/// get its correction gets a [StandInHold].
 ///
 /// @param earlier the item's other words that are known to have gone out, or to be in doubt
 /// @param mayBeAnywhere whether any customer may be using the item
@@ -47,7 +48,16 @@ public record Entitlement(
     return customer == null
         || mayBeAnywhere
         || (signOff.kind().hasWords() && customer.hasBought(signOff.fields()))
-        || earlier.stream().anyMatch(it -> it.cameBeforeLedgers() || customer.couldHaveHad(it));
+        || couldHaveHadEarlier(customer);
+  }
+
+  /// Whether it is a hold or a kill with words, which the customer gets only because of a loss.
+  boolean isUnboughtStopFor(Customer customer) {
+    return isStop() && !earlier.isEmpty() && !couldHaveHadEarlier(customer);
+  }
+
+  private boolean couldHaveHadEarlier(Customer customer) {
+    return earlier.stream().anyMatch(it -> it.cameBeforeLedgers() || customer.couldHaveHad(it));
   }
 
   /// Whether it [#includes] the customer, or did by an earlier purchase.

@@ -137,7 +137,11 @@ final class FeedPage {
       List<String> signed = isGiven ? withLatest(id, decided, rule.join()) : List.of(id);
       for (String each : signed.stream().flatMap(decided::withStandIn).toList()) {
         switch (rule.join().shareOf(each, decided)) {
-          case GIVEN -> listed.add(decided.summaryOf(decided.forCustomers(each)).forCustomers());
+          case GIVEN -> {
+            SignOffRecord given = decided.forCustomers(each);
+            boolean isBare = rule.join().getsBare(each, decided);
+            listed.add(decided.summaryOf(isBare ? given.bare() : given).forCustomers());
+          }
           case DELAYED -> found.delayed.add(id);
           case LEFT_OUT -> {}
         }

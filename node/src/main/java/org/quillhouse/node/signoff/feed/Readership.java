@@ -22,6 +22,11 @@ public interface Readership {
   interface Rule {
     Share shareOf(String id, SignOffs signOffs);
 
+    /// Whether a hold or a kill that is given is to be [bare][SignOffRecord#bare].
+    default boolean getsBare(String id, SignOffs signOffs) {
+      return false;
+    }
+
     /// Whether an earlier page may have left this out, by another rule.
     default boolean mayHaveChangedSince(SignOffRecord signOff) {
       return false;

@@ -3,6 +3,7 @@ package org.quillhouse.node.signoff.item;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -261,6 +262,14 @@ public record SignOffRecord(
   /// The same for all sign-offs of its item.
   public String uri() {
     return Ninjs.uriOf(story, origin.id());
+  }
+
+  /// This hold or kill with nothing that a journalist wrote, so that it says only which item to
+  /// stop.
+  public SignOffRecord bare() {
+    var kept = new TreeMap<>(fields);
+    kept.keySet().retainAll(List.of(PROVIDER, Takes.NUMBER));
+    return withFields(kept).withoutReason();
   }
 
   SignOffRecord withoutReason() {
