@@ -17,8 +17,8 @@ that had been shown ended on no disk.
 | The mount's id | It changes with each mount namespace, and so at each start under systemd. |
 | The inode of `/sys/fs/ext4/DEVICE` | **Chosen.** It is new at each real mount, the same in every namespace, and anybody may read it. |
 
-ZFS, Btrfs and network file systems can go back while mounted, so there every start waits. macOS
-gives its boot id through `sysctl`, which has not been tried. ZooKeeper's member does not wait after
+ZFS, Btrfs and network file systems can go back while mounted, so there every start waits. So it does
+[wherever a new mount cannot be seen](a-new-mount-went-unseen.md). ZooKeeper's member does not wait after
 a reboot, since what it forgets loses no text.
 
 **Three faults in this fix.** A `node.json` with the old boolean stopped its node, and is now read

@@ -1,13 +1,12 @@
 package org.quillhouse.node.disk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /// Names the stretch of time for which a folder's file system has been mounted (R16).
 ///
@@ -15,8 +14,9 @@ import java.util.Set;
 /// show that it was restored. But most file systems cannot be put back while they are mounted. So a
 /// folder that holds the present identity has not gone back since it was written there.
 ///
-/// The identity comes from the kernel, and any account can read it. It is the same in every mount
-/// namespace, which a mount's own id is not: systemd makes a namespace for each start.
+/// The identity comes from the kernel, and any account can read it. For ext4, XFS and F2FS it is
+/// the same in every mount namespace. Others have only their [UniqueMountId], which is not: systemd
+/// makes a namespace for each start, so each then counts as a new mount.
 final class MountIdentity {
   /// These can go back to a snapshot while they stay mounted.
   private static final Set<String> REVERTIBLE =
@@ -27,15 +27,23 @@ final class MountIdentity {
   private MountIdentity() {}
 
   /// Empty if there is no telling, so that the folder may have gone back at any time.
-  static Optional<String> of(Path folder) throws IOException {
+  ///
+  /// @param sys where `/sys` is
+  /// @param uniqueId is [UniqueMountId#of], but for tests
+  static Optional<String> of(Path folder, Path sys, Function<Path, Optional<String>> uniqueId)
+      throws IOException {
     String type = typeOf(folder);
     Optional<String> boot = bootId();
     if (boot.isEmpty() || REVERTIBLE.contains(type)) {
       return Optional.empty();
     }
     long device = (Long) Files.getAttribute(folder, "unix:dev");
-    return Optional.of(
-        "boot %s device %d mount %s\n".formatted(boot.get(), device, mountOf(folder)));
+    // A file system in memory has no snapshots, and each new mount of it is empty.
+    Optional<String> mount =
+        type.equals("tmpfs")
+            ? Optional.of("unknown")
+            : mountOf(folder, sys).or(() -> uniqueId.apply(folder));
+    return mount.map(it -> "boot %s device %d mount %s\n".formatted(boot.get(), device, it));
   }
 
   private static String typeOf(Path folder) {
@@ -48,16 +56,9 @@ final class MountIdentity {
   }
 
   private static Optional<String> bootId() throws IOException {
-    if (Files.exists(LINUX_BOOT_ID)) {
-      return Optional.of(Files.readString(LINUX_BOOT_ID).strip());
-    }
-    if (!System.getProperty("os.name", "").startsWith("Mac")) {
-      return Optional.empty();
-    }
-    Process sysctl = new ProcessBuilder("/usr/sbin/sysctl", "-n", "kern.bootsessionuuid").start();
-    try (var out = sysctl.getInputStream()) {
-      return Optional.of(new String(out.readAllBytes(), UTF_8).strip()).filter(id -> !id.isEmpty());
-    }
+    return Files.exists(LINUX_BOOT_ID)
+        ? Optional.of(Files.readString(LINUX_BOOT_ID).strip())
+        : Optional.empty();
   }
 
   /// The link to the folder's device under `sys`, which need not exist.
@@ -69,18 +70,18 @@ final class MountIdentity {
   }
 
   /// Linux makes the folder `/sys/fs/TYPE/DEVICE` anew, with a new inode number, whenever it mounts
-  /// one of these file systems. Elsewhere only a reboot or another device shows.
-  private static String mountOf(Path folder) throws IOException {
-    Path block = blockDeviceOf(folder, Path.of("/sys"));
+  /// one of these file systems.
+  private static Optional<String> mountOf(Path folder, Path sys) throws IOException {
+    Path block = blockDeviceOf(folder, sys);
     if (Files.isSymbolicLink(block)) {
       String name = String.valueOf(Files.readSymbolicLink(block).getFileName());
       for (String driver : List.of("ext4", "xfs", "f2fs")) {
-        Path mounted = Path.of("/sys/fs", driver, name);
+        Path mounted = sys.resolve("fs", driver, name);
         if (Files.exists(mounted)) {
-          return String.valueOf(Files.getAttribute(mounted, "unix:ino"));
+          return Optional.of(String.valueOf(Files.getAttribute(mounted, "unix:ino")));
         }
       }
     }
-    return "unknown";
+    return Optional.empty();
   }
 }
