@@ -30,7 +30,7 @@ The cluster still greets retired founders' addresses. That is the only cure with
 
 ## What is left
 
-Within the week the two cases cannot be told apart, which [limits.md](../../docs/limits.md#disks-and-machines) states.
+Within the week the two cases need [a mark outside the data folder](a-first-start-is-spent.md).
 
 ## Tests
 

@@ -109,11 +109,11 @@ final class StatusCommand implements Callable<Integer> {
       Set<String> refusing) {
     var answers = new LinkedHashMap<String, CompletableFuture<HttpAnswer>>();
     for (Member member : whom) {
-      answers.put(member.name(), admin.send(admin.request(member.url() + "/api/status").build()));
+      answers.put(member.name(), admin.askForView(member.url()));
     }
     answers.forEach((name, pending) -> {
       HttpAnswer answer = pending.join();
-      answer.as(NodeStatus.class).ifPresent(view -> views.put(view.node(), view));
+      admin.viewIn(answer).ifPresent(view -> views.put(view.node(), view));
       if (answer.status() == 401
           || answer.detail().filter(it -> it.contains(Tokens.LACKS_KEY)).isPresent()) {
         refusing.add(name);

@@ -42,6 +42,7 @@ final class RetireCommand implements Callable<Integer> {
       ClusterSnapshot snapshot = nodes.snapshot();
       Member member = find(snapshot.roster(), folder.clusterFile());
       Roster retiring = handOver(member, snapshot);
+      folder.noteHasRun(name);
       while (true) {
         Optional<Member> behind = awaitedZooKeeperHost(member, snapshot, nodes);
         if (behind.isEmpty() && nodes.propose(retiring, snapshot)) {

@@ -153,8 +153,8 @@ public record NodeStatus(
     }
     if (node.isLateFounder()) {
       faults.add(
-          "first started over a week after init or restore, so it waits for copies from the other"
-              + " homes: if this cluster has never run anywhere, run `quillhouse cluster recover`");
+          "was installed again, or first started over a week after init or restore, so it waits for"
+              + " copies from the other homes: if this cluster has never run anywhere, run `quillhouse cluster recover`");
     }
     List<String> witnesses = node.lostWitnesses();
     if (!witnesses.isEmpty()) {

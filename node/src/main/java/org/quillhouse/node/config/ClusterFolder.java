@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.Triples;
 
@@ -40,6 +41,7 @@ import org.quillhouse.sync.Triples;
 /// ca.pem, ca.key    with TLS: the authority that signs nodes' certificates
 /// nodes/NAME/       all that one node needs, to be copied to its machine:
 ///   node.json, cluster.key, desk.id, data/, and with TLS node.pem, node.key, ca.pem
+///   has-run         once a command has seen that node serve a shard
 /// ```
 public final class ClusterFolder {
   private static final String SECRET = "cluster.key";
@@ -115,8 +117,19 @@ public final class ClusterFolder {
   }
 
   public void noteHasRun() {
+    mark(dir.resolve(HAS_RUN));
+  }
+
+  /// Keeps any later copy of this node's folder from passing for its first start (R11).
+  public void noteHasRun(String node) {
+    if (Names.isValid(node)) {
+      mark(dir.resolve(NODES).resolve(node).resolve(ConfigFile.HAS_RUN));
+    }
+  }
+
+  private static void mark(Path file) {
     try {
-      DurableFiles.createEmpty(dir.resolve(HAS_RUN));
+      DurableFiles.createEmpty(file);
     } catch (IOException _) {
       // It is there already, or the folder cannot be written, which must stop no command.
     }

@@ -1,5 +1,6 @@
 package org.quillhouse.node.config;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,6 +38,10 @@ public record ConfigFile(
     @Nullable Instant foundedAt)
     implements Json.OfAnyRelease {
   static final String PROVIDER = "sign-in.json";
+
+  /// An empty file beside `node.json`, by which a node's first start cannot be repeated. It must
+  /// outlive the data folder, and a node writes only there, so others make it.
+  static final String HAS_RUN = "has-run";
 
   public record Tls(String certificate, String key, String ca) {}
 
@@ -81,7 +86,9 @@ public record ConfigFile(
           self,
           new Shards(shards),
           List.copyOf(founders),
-          foundedAt == null ? Founding.LONG_AGO : new Founding(foundedAt),
+          foundedAt == null || Files.exists(folder.resolve(HAS_RUN))
+              ? Founding.OVER
+              : new Founding(foundedAt),
           List.copyOf(members),
           Map.copyOf(triples),
           List.copyOf(keepers),

@@ -5,10 +5,12 @@ import static org.quillhouse.trials.e2e.Eventually.eventually;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
@@ -71,6 +73,47 @@ final class FirstStartTest {
       eventually(
           () -> assertThat(status(cluster)).contains("have three copies").doesNotContain("week"));
       eventually(() -> assertThat(cluster.text(first, "verdict").status()).isEqualTo(404));
+    }
+  }
+
+  @Test
+  void foundersThatAreInstalledAgainFromTheOperatorsFolderFoundNoSecondCluster(@TempDir Path dir) {
+    try (var cluster = LocalCluster.brief(3).initOptions("--shards", "16").init()) {
+      Node first = cluster.nodes().getFirst();
+      cluster.nodes().forEach(it -> cluster.copyData(it, dir.resolve(it.name())));
+      cluster.nodes().forEach(cluster::start);
+      cluster.awaitReady();
+      new ApiUser(cluster, first, cluster.token("eve", "editor"))
+          .json("PUT", "/stories/verdict/text", "Not guilty.");
+      eventually(() -> assertThat(status(cluster)).contains("have three copies"));
+
+      for (boolean hasDataOfInit : List.of(true, false)) {
+        cluster.kill(cluster.nodes());
+        cluster.nodes().forEach(cluster::wipe);
+        if (hasDataOfInit) {
+          cluster.nodes().forEach(it -> cluster.restoreData(it, dir.resolve(it.name())));
+        }
+        cluster.nodes().forEach(cluster::start);
+        cluster.nodes().forEach(cluster::awaitListening);
+
+        eventually(() ->
+            assertThat(status(cluster).lines().filter(it -> it.contains("was installed again")))
+                .hasSize(3));
+        assertThat(cluster.text(first, "verdict").status()).isEqualTo(503);
+      }
+    }
+  }
+
+  @Test
+  void aStatusBeforeTheLastFounderHasStartedSpoilsNoInstallation() {
+    try (var cluster = LocalCluster.brief(3).initOptions("--shards", "16").init()) {
+      List<Node> prompt = cluster.nodes().subList(0, 2);
+      prompt.forEach(cluster::start);
+      prompt.forEach(cluster::awaitListening);
+      status(cluster);
+
+      assertThat(cluster.nodes())
+          .allSatisfy(it -> assertThat(it.config().resolveSibling("has-run")).doesNotExist());
     }
   }
 

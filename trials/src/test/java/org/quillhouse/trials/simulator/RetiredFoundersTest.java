@@ -69,7 +69,7 @@ class RetiredFoundersTest {
     assertThat(founders).allMatch(it -> scene.awaitInSync(it, 10_000));
   }
 
-  /// They have a first start's very files and messages.
+  /// Without `has-run` beside their `node.json`, they have a first start's very files and messages.
   @Test
   @KnownBug("the founders of a second cluster")
   void foundersThatAreAllInstalledAgainWithinTheWeekFoundNoSecondCluster() {

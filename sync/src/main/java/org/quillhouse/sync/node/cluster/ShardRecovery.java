@@ -108,7 +108,7 @@ public final class ShardRecovery {
   /// The record that `init` or `restore` wrote may be from before the cluster's whole life.
   void onFirstStartTooLate() {
     if (shard.state().isComplete()) {
-      lifeCycle.becomePartial("the folder was prepared over a week ago");
+      lifeCycle.becomePartial("the folder was installed again, or prepared over a week ago");
     }
   }
 

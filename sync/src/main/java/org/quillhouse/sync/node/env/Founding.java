@@ -6,11 +6,11 @@ import java.time.Instant;
 /// When `init` or `restore` made the cluster.
 ///
 /// Founders whose folders have never been used look the same at the cluster's first start as when
-/// they are installed again, years later, where the cluster cannot reach them. Only the date tells
-/// the two apart, so such a folder counts as a founder's first only within a week (R11).
+/// they are installed again where the cluster cannot reach them. So such a folder counts as a
+/// founder's first only until the node is known to have run, and for at most a week (R11).
 public record Founding(Instant at) {
-  /// For a cluster whose configuration has no date.
-  public static final Founding LONG_AGO = new Founding(Instant.MIN);
+  /// For a node that is known to have run, or whose configuration has no date.
+  public static final Founding OVER = new Founding(Instant.MIN);
 
   private static final Duration WEEK = Duration.ofDays(7);
 
