@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.CustomerNotes;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.ClusterFolder;
@@ -93,6 +94,26 @@ final class EarlierClusters {
   /// Whether some archivings may be in a folder that was not found, so that their stories reopen.
   boolean lacksFolder() {
     return lacksFolder;
+  }
+
+  /// The folders of those clusters of which a node answers. One that is only cut off cannot be told
+  /// from one that is lost.
+  List<Path> stillRunning() {
+    return found.stream()
+        .filter(this::isReal)
+        .filter(EarlierClusters::answers)
+        .map(ClusterFolder::path)
+        .toList();
+  }
+
+  private static boolean answers(ClusterFolder folder) {
+    try (var admin = new AdminClient(folder)) {
+      var views = admin.members().stream().map(it -> admin.view(it.url())).toList();
+      return views.stream().anyMatch(it -> it.join().isPresent());
+    } catch (SetupException _) {
+      // A folder that has moved names files that are gone, which must not stop a restore.
+      return false;
+    }
   }
 
   /// Empty only for an old backup that names no cluster, when no folder was found either.

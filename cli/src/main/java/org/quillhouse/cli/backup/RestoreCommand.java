@@ -100,6 +100,9 @@ public final class RestoreCommand implements Runnable {
   private final Map<String, GossipMap.Entry> purges = new HashMap<>();
   private final CopiedLists lists = new CopiedLists();
 
+  /// For whoever confirms the restore.
+  private final List<String> questions = new ArrayList<>();
+
   @Override
   public void run() {
     var folder = new ClusterFolder(dir);
@@ -153,7 +156,21 @@ public final class RestoreCommand implements Runnable {
         }
         earlier.requireNoDoubt(archivings::has, new Purges(purges::get)::isPurged);
         if (earlier.lacksFolder()) {
-          askBeforeReopening();
+          askBefore(
+              "Any story archived since the backup will be open to every reader, until you archive it again. Restore without that folder?",
+              "give the old cluster's folder as --old-dir");
+          questions.add(
+              "A restore did not find the old cluster's folder. Have you repeated every `archive` and `purge` made since %s?"
+                  .formatted(found.moment().map(it -> it.began().toString()).orElse("its backup")));
+        }
+        for (Path running : earlier.stillRunning()) {
+          System.err.printf("The cluster in %s still runs.%n", running);
+          askBefore(
+              "Neither cluster will get what the other saves, so keep laptops and `deliver` away from one of them. Restore beside it?",
+              "stop the old nodes first");
+          questions.add(
+              "The cluster in %s still ran when this one was restored. Is it stopped, with nothing saved since the backup that laptops lack, or is this only a trial?"
+                  .formatted(running));
         }
         // The folder's own may have been used, by nodes that ran from copies. Only a new secret
         // tells laptops of the restore, and voids the tokens that had been revoked.
@@ -207,12 +224,8 @@ public final class RestoreCommand implements Runnable {
           .forEach((key, it) -> orders.merge(key, it, GossipMap::later));
       orders.putAll(wire.orders());
       found.moment().ifPresent(it -> orders.putAll(WireLoss.backedUpAt(it.began())));
-      if (earlier.lacksFolder()) {
-        String since = found.moment().map(it -> it.began().toString()).orElse("its backup");
-        orders.putAll(
-            WireLoss.leaveToAdmin(
-                "A restore did not find the old cluster's folder. Have you repeated every `archive` and `purge` made since %s?"
-                    .formatted(since)));
+      if (!questions.isEmpty()) {
+        orders.putAll(WireLoss.leaveToAdmin(String.join("\n", questions)));
       }
       orders.putAll(WireLoss.unconfirmedIn(found.orders()));
       if (found.moment().filter(BackupMoment::isUneven).isPresent()) {
@@ -272,12 +285,10 @@ public final class RestoreCommand implements Runnable {
 
   /// A script has nobody to ask. Its restore goes on, since it voids every token, and `confirm`
   /// asks in either case.
-  private static void askBeforeReopening() {
+  private static void askBefore(String question, String otherwise) {
     var prompt = new Prompt(System.in, new PrintWriter(System.err, true, UTF_8));
-    if (Prompt.isAtTerminal()
-        && !prompt.isYes(
-            "Any story archived since the backup will be open to every reader, until you archive it again. Restore without that folder?")) {
-      throw new SetupException("nothing was restored; give the old cluster's folder as --old-dir");
+    if (Prompt.isAtTerminal() && !prompt.isYes(question)) {
+      throw new SetupException("nothing was restored; " + otherwise);
     }
   }
 
@@ -341,9 +352,15 @@ public final class RestoreCommand implements Runnable {
                 .formatted(
                     Math.min(100, 100 * homes.storiesWritten() / Math.max(1, stories)),
                     Plurals.stories(stories)))) {
+      var audits = new PurgedAudits(Purges.originsIn(purges).keySet());
       backup.read(
           _ -> {},
-          entry -> add.accept(wire.amend(lists.complete(archivings.complete(erasure.of(entry))))));
+          entry -> {
+            if (!audits.takes(entry)) {
+              add.accept(wire.amend(lists.complete(archivings.complete(erasure.of(entry)))));
+            }
+          });
+      audits.stories().forEach(add);
       archivings.newStories().map(lists::complete).forEach(add);
       lists.newStories().forEach(add);
       wire.newStories().forEach(add);

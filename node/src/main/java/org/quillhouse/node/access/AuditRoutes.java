@@ -132,11 +132,16 @@ public record AuditRoutes(
   /// Saves lines of a story's audit apart from its edits, which are about to be purged.
   public static void keep(StatementStore statements, String story, List<AuditEntry> entries)
       throws InterruptedException, CoreBusyException {
-    var lines = new ArrayList<String>();
-    addAsStatements(entries, lines);
-    for (String line : lines) {
+    for (String line : statementsOf(entries)) {
       statements.enter(keptAs(story), line);
     }
+  }
+
+  /// Those lines, as the story that is [#keptAs] has them.
+  public static List<String> statementsOf(List<AuditEntry> entries) {
+    var lines = new ArrayList<String>();
+    addAsStatements(entries, lines);
+    return lines;
   }
 
   private static void addAsStatements(List<AuditEntry> entries, List<String> statements) {
@@ -156,7 +161,8 @@ public record AuditRoutes(
     }
   }
 
-  private static String keptAs(String story) {
+  /// The internal story that has what is left of a purged story's audit.
+  public static String keptAs(String story) {
     return Names.attachedTo(story, "kept-audit");
   }
 

@@ -167,6 +167,8 @@ final class ConfirmTest {
       }
       fresh.nodes().forEach(fresh::start);
       fresh.awaitReady();
+      assertThat(Launcher.run("confirm", "--dir", fresh.dir().toString()).stderr())
+          .contains("still ran when this one was restored");
       var root = userOf(fresh, "root", "admin");
       String shown =
           root.json("POST", "/delivery/proposal", bodyWith("")).at("/proposal/tag").asString();

@@ -254,6 +254,28 @@ final class PurgeTest {
   }
 
   @Test
+  void aRestoreThatRepeatsAPurgeKeepsTheStorysAudit() {
+    Path backup = dir.resolve("earlier.backup");
+    try (var site = LostSiteTest.small().start();
+        var restored = LostSiteTest.small().init()) {
+      var root = new ApiUser(site, site.node("n1"), site.token("root", "admin"));
+      root.json("PUT", "/stories/ban/text", "A child gave evidence.");
+      List<String> audit = changesIn(root);
+      ApiUser.command(site, "backup", backup.toString());
+      ApiUser.command(site, "archive", "ban");
+      purge(site, "--yes").orThrow();
+      site.kill(site.nodes());
+
+      restored.restore(backup).orThrow();
+      restored.nodes().forEach(restored::start);
+      restored.awaitReady();
+
+      root = new ApiUser(restored, restored.node("n1"), restored.token("root", "admin"));
+      assertThat(changesIn(root)).isNotEmpty().isEqualTo(audit);
+    }
+  }
+
+  @Test
   void anAuditOfAnyLengthIsKept() {
     int lines = 26_000;
     try (var site = LostSiteTest.small().start();
