@@ -313,6 +313,22 @@ class EntitlementTest {
     assertThat(plain.delayed).isZero();
   }
 
+  @Test
+  @KnownBug("what stops the wrong words")
+  void aCorrectionBeforeConfirmStopsTheWrongWords() {
+    SignOffSummary wrong = sign(wire.release("toll"), "world");
+    FakeWire.Customer plain = wire.customer();
+    plain.poll();
+    loseOnlyTheRecords();
+    sign(wire.next(SignOffKind.CORRECTION, wrong), "world");
+    plain.readership =
+        () -> new CustomerRecords(new TreeMap<>(), true, wire.lastLoss(), true).ruleFor("plain");
+
+    assertThat(plain.poll())
+        .as("what stops the wrong words")
+        .anyMatch(it -> it.uri().equals(wrong.uri()) && it.revision() > wrong.revision());
+  }
+
   private void loseOnlyTheRecords() {
     wire.now = wire.now.plusSeconds(60);
     wire.rebuildFrom(Map.of(), Customers.STORED_AS);
