@@ -105,15 +105,17 @@ final class FirstStartTest {
   }
 
   @Test
-  void aStatusBeforeTheLastFounderHasStartedSpoilsNoInstallation() {
+  void aStatusLeavesTheFirstStartOfAFounderThatHasNotRun() {
     try (var cluster = LocalCluster.brief(3).initOptions("--shards", "16").init()) {
       List<Node> prompt = cluster.nodes().subList(0, 2);
       prompt.forEach(cluster::start);
       prompt.forEach(cluster::awaitListening);
-      status(cluster);
+      eventually(() -> {
+        status(cluster);
+        assertThat(prompt.getFirst().config().resolveSibling("has-run")).exists();
+      });
 
-      assertThat(cluster.nodes())
-          .allSatisfy(it -> assertThat(it.config().resolveSibling("has-run")).doesNotExist());
+      assertThat(cluster.node("n3").config().resolveSibling("has-run")).doesNotExist();
     }
   }
 

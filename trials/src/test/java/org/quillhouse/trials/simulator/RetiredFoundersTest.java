@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.KnownBug;
@@ -97,6 +98,7 @@ class RetiredFoundersTest {
 
     assertThat(scene.awaitInSync(scene.a, 5_000)).isTrue();
     assertThat(scene.isOnDisk(scene.a, author)).isTrue();
+    assertThat(ScriptedCluster.nodeOf(scene.a).meter(Meter.OLD_DISKS_TOTAL)).isOne();
   }
 
   @Test
