@@ -116,12 +116,16 @@ class EntitlementTest {
     herald.readership = readerOf("world", true);
     FakeWire.Customer buyer = wire.customer();
     buyer.readership = readerOf("sport", true);
-    FakeWire.Customer unconfirmed = wire.customer();
-    unconfirmed.readership =
-        () -> new CustomerRecords(new TreeMap<>(), true, wire.lastLoss(), true).ruleFor("times");
+    FakeWire.Customer unknown = wire.customer();
+    unknown.readership =
+        () -> new CustomerRecords(new TreeMap<>(), false, wire.lastLoss(), true).ruleFor("times");
+    FakeWire.Customer plain = wire.customer();
+    plain.readership =
+        () -> new CustomerRecords(new TreeMap<>(), true, wire.lastLoss(), true).ruleFor("plain");
 
+    assertThat(plain.poll().getLast().fields()).containsEntry("headline", "Nine dead");
     assertThat(buyer.poll().getLast().fields()).containsEntry("headline", "Nine dead");
-    assertThat(Stream.concat(herald.poll().stream(), unconfirmed.poll().stream()))
+    assertThat(Stream.concat(herald.poll().stream(), unknown.poll().stream()))
         .hasSize(2)
         .allMatch(it -> it.id().equals(kill.id()) && it.reason().isEmpty())
         .flatExtracting(it -> it.fields().values())

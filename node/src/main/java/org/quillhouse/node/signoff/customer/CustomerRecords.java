@@ -70,16 +70,13 @@ public record CustomerRecords(
         : Readership.Share.DELAYED;
   }
 
-  /// Whether the user, if given this sign-off, gets it [bare][SignOffRecord#bare]. Until the
-  /// records are confirmed, a user who has none may have lost one.
+  /// Whether the user, if given this sign-off, gets it [bare][SignOffRecord#bare]. A node that has
+  /// stored no records, and cannot read them, cannot tell who has bought the item.
   public boolean getsBare(String user, Entitlement entitlement) {
     Customer customer = byName.get(user);
-    if (customer != null) {
-      return entitlement.isUnboughtStopFor(customer);
-    }
-    return entitlement.isStop()
-        && !user.equals(DELIVERER)
-        && (awaitAdmin || (!areCurrent && entitlement.mayBeAnywhere()));
+    return customer != null
+        ? entitlement.isUnboughtStopFor(customer)
+        : entitlement.isStop() && !areCurrent && byName.isEmpty() && !user.equals(DELIVERER);
   }
 
   /// Those of [#pushed] that are given this sign-off now.
