@@ -39,3 +39,20 @@ We first left a crowd its one node for every 110 laptops, guessing that a follow
 
 Where crowds must share nodes, more nodes for each leave a node as many laptops and give it more stories. So a crowd then gets one node for every 180, which is nine for a desk and not fifteen. Under ten desks a node follows three crowds and not five, which spares it 1,350 edits a second.
 A crowd that can have its nodes to itself keeps fifteen, so one desk is served as it was.
+
+## Audiences between 65 and 255
+
+Each desk's most popular ordinary story has about 90 laptops, and was spread over nine nodes. While a cluster has several crowds, such a story gets only its homes. With one crowd or none it keeps nine, which [fifty backlogs](many-nodes.md) need.
+
+These are counts of one desk's 2,850 ordinary laptops, which roam as in `bench election`, on 30 simulated nodes. Each row is one run of a scene that was not kept, and has that change alone.
+
+| | Messages between nodes, a second | Of those, with the top story's guests | Edits saved on all nodes, a second |
+| --- | --: | --: | --: |
+| Before | 56,850 | 5,546 | 28,097 |
+| Only its homes for the top story | 54,274 | 3,017 | 28,194 |
+| A newcomer is steered after 0.2 to 0.4 s, not 1 to 2 | 50,940 | 4,936 | 28,259 |
+
+The last row was not kept. It would also move laptops in the middle of a backlog, and we had no time to measure that.
+
+We had guessed that guests follow a story for 20 s after a roaming laptop has gone on to a home. They leave after half a second. But of the 28,000 edits, 12,000 are the homes' and over 11,000 are downloads:
+a laptop opens its next story on the node where it is, and that node fetches the whole story before it passes the laptop on. So `quillhouse_edits_saved_total` overstates what a node follows, and by more as the stories grow.

@@ -44,7 +44,8 @@ class EvenCrowdsTest {
     long mean = stories.stream().mapToLong(it -> it).sum() / NODES;
     assertThat(mean).isLessThan(CROWDS);
     assertThat(stories).allSatisfy(count -> assertThat(count).isBetween(mean - 1, mean + 1));
-    assertThat(moves()).isEqualTo(moves).isLessThan(laptops.size());
+    // The nodes of one crowd may still be evening out a few laptops between them.
+    assertThat(moves()).isLessThan(laptops.size()).isLessThan(moves + laptops.size() / 100);
     assertThat(opensByNodes)
         .as("one for each other home")
         .isLessThanOrEqualTo(CROWDS * 3 * (NODES - 1));

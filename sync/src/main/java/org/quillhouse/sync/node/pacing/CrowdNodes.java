@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 
 /// Chooses the nodes that should serve a story's audience. Every node that follows a story pays for
@@ -116,10 +117,12 @@ public final class CrowdNodes {
     choices.values().removeIf(choice -> nowMillis >= choice.toldAtMillis() + KEPT_MILLIS);
   }
 
+  /// A cluster with several crowds has no idle nodes that a smaller audience could put to use.
   private List<Integer> byChance(String story) {
     var chosen = new ArrayList<Integer>();
     var nodes = new LinkedHashSet<String>();
-    for (int turn = 0; turn < shards.count() && nodes.size() < LEAST_NODES; turn++) {
+    int wanted = choices.size() > 1 ? Placement.HOMES : LEAST_NODES;
+    for (int turn = 0; turn < shards.count() && nodes.size() < wanted; turn++) {
       int shard = shardAt(story, turn);
       if (nodes.addAll(homesOf.apply(shard))) {
         chosen.add(shard);

@@ -41,6 +41,19 @@ class CrowdChoicesTest {
     }
   }
 
+  @Test
+  void aSmallerAudienceHasOnlyItsHomesWhileThereAreSeveralCrowds() {
+    var node = new CrowdNodes(Shards.DEFAULT, shard -> placements.get(shard).names());
+    node.onChosen("desk", List.of(0), 0);
+    assertThat(node.of("match", 90, 0)).hasSize(9);
+
+    node.onChosen("another desk", List.of(1), 0);
+
+    assertThat(node.of("match", 90, 0))
+        .isEqualTo(placements.get(Shards.DEFAULT.of("match")).names());
+    assertThat(node.of("match", 90, 20_000)).hasSize(9);
+  }
+
   private List<List<String>> settle(int crowds, String name) {
     List<CrowdNodes> homes =
         IntStream.range(0, crowds)
