@@ -1,16 +1,20 @@
+import { animationParts, framesAtRest, type Keyframes } from "./animations";
+
 const OTHER_NAMES: Record<string, string> = {
   "text-decoration": "text-decoration-line",
   "white-space-collapse": "white-space",
   "font-variant": "font-variant-position",
   "list-style": "list-style-type",
-  animation: "animation-name",
+  "-webkit-background-clip": "background-clip",
+  "-webkit-transform": "transform",
 };
 /** A name, and a value that may have semicolons in its strings and brackets. */
 const DECLARATION = /([\w-]+)\s*:((?:"[^"]*"|'[^']*'|\([^()]*\)|[^;])*)/g;
+const VARIABLE = /var\(\s*([\w-]+)\s*(?:,\s*((?:\([^()]*\)|[^()])*))?\)/g;
 const FONT =
   /(?<![\w.-])([\d.]+(?:[a-z]+|%)|0|[a-z-]*(?:small|large)[a-z]*|medium)(?:\s*\/\s*\S+)?\s+(.+)/;
 const NO_COLOUR =
-  /^[-+.\d/]|(url|gradient|image-set)\(|repeat|-box|^(none|scroll|fixed|local|left|right|top|bottom|center|auto|cover|contain|space|round|initial)\b/;
+  /^[-+.\d/]|(url|gradient|image-set)\(|repeat|-box|^(none|scroll|fixed|local|left|right|top|bottom|center|auto|cover|contain|space|round|initial|text)\b/;
 const PIXELS: Record<string, number> = {
   "": 1,
   px: 1,
@@ -26,12 +30,14 @@ const PIXELS: Record<string, number> = {
 const EMS: Record<string, number> = { em: 1, "%": 0.01, ex: 0.5, ch: 0.5 };
 
 /**
- * What a copy's own style sheets and attributes declare of each element, in lower case. The content security
+ * What a copy's own style sheets and attributes declare of each element, in lower case but for variables
+ * and markers, and as their animations leave it. The content security
  * policy leaves `element.style` empty, and a page that is only parsed has no computed styles.
  */
 export class CopiedStyles {
   readonly #rules = new Map<Element, { specificity: number; css: string }[]>();
   readonly #values = new Map<Element, Map<string, string>>();
+  readonly #keyframes = new Map<string, Keyframes>();
   /** Blink and WebKit put every rule into the copy, even such defaults. Firefox leaves the sheets behind. */
   readonly #areInlined: boolean;
 
@@ -55,6 +61,17 @@ export class CopiedStyles {
     return this.#areInlined && element.parentElement?.localName === "body";
   }
 
+  /** Blink leaves an animation's frames out of a copy, so only its other parts say how it ends. */
+  mayFadeIn(element: Element): boolean {
+    const part = (name: string) => this.get(element, `animation-${name}`);
+    return (
+      this.#keyframes.size === 0 &&
+      !/^(none)?$/.test(part("name")) &&
+      part("play-state") !== "paused" &&
+      /forwards|both|infinite/.test(part("fill-mode") + part("iteration-count"))
+    );
+  }
+
   /** Whether anything is declared of it. */
   has(element: Element): boolean {
     return element.hasAttribute("style") || this.#rules.has(element);
@@ -62,12 +79,13 @@ export class CopiedStyles {
 
   get(element: Element | null, property: string): string {
     const value = element && this.has(element) ? (this.#valuesOf(element).get(property) ?? "") : "";
-    const [, variable, otherwise = ""] = /^var\(\s*([\w-]+)\s*(?:,\s*(.*))?\)$/.exec(value) ?? [];
-    for (let at = element; variable && at; at = at.parentElement) {
-      const set = this.#valuesOf(at).get(variable);
-      if (set) return set;
-    }
-    return variable ? otherwise : value;
+    return value.replace(VARIABLE, (_, variable: string, otherwise = "") => {
+      for (let at = element; at; at = at.parentElement) {
+        const set = this.#valuesOf(at).get(variable);
+        if (set) return set;
+      }
+      return otherwise;
+    });
   }
 
   /** Puts an element with another tag in its place, which keeps its styles. */
@@ -86,6 +104,8 @@ export class CopiedStyles {
         (rule instanceof CSSMediaRule && matchMedia(rule.conditionText).matches) ||
         (rule instanceof CSSSupportsRule && CSS.supports(rule.conditionText));
       if (applies) this.#addRules(rule.cssRules, page, outer);
+      if (rule instanceof CSSKeyframesRule)
+        this.#keyframes.set(rule.name.toLowerCase(), framesOf(rule));
       // A selector with a namespace means nothing outside its sheet.
       if (!(rule instanceof CSSStyleRule) || rule.selectorText.includes("|")) continue;
       const selectors = rule.selectorText.replaceAll("&", () => `:is(${outer ?? ":root"})`);
@@ -104,20 +124,43 @@ export class CopiedStyles {
     if (known) return known;
     const rules = (this.#rules.get(element) ?? []).sort((a, b) => a.specificity - b.specificity);
     const css = [...rules.map(({ css }) => css), element.getAttribute("style") ?? ""].join(";");
-    const [values, important] = [new Map<string, string>(), new Map<string, string>()];
-    const plain = css
-      .replace(/\/\*.*?\*\//gs, " ")
-      .replace(/\s+/g, " ")
-      .toLowerCase();
-    for (const [, name = "", written = ""] of plain.matchAll(DECLARATION)) {
-      const value = written.replace(/! ?important ?$/, "");
-      for (const [part, its] of partsOf(OTHER_NAMES[name] ?? name, unescaped(value.trim())))
-        (value === written ? values : important).set(part, its);
-    }
+    const [values, important] = declaredIn(css);
+    for (const frame of framesAtRest(new Map([...values, ...important]), this.#keyframes))
+      for (const [name, value] of frame) values.set(name, value);
     for (const [name, value] of important) values.set(name, value);
     this.#values.set(element, values);
     return values;
   }
+}
+
+/** The normal values, and the important ones. */
+function declaredIn(css: string): [Map<string, string>, Map<string, string>] {
+  const [values, important] = [new Map<string, string>(), new Map<string, string>()];
+  const plain = css.replace(/\/\*.*?\*\//gs, " ").replace(/\s+/g, " ");
+  for (const [, property = "", written = ""] of plain.matchAll(DECLARATION)) {
+    const name = lowered(property);
+    const value = written.replace(/! ?important ?$/i, "");
+    const isMarker = name.startsWith("list-style") && /["']/.test(value);
+    const spelled = unescaped((isMarker ? value : lowered(value)).trim());
+    for (const [part, its] of partsOf(OTHER_NAMES[name] ?? name, spelled))
+      (value === written ? values : important).set(part, its);
+  }
+  return [values, important];
+}
+
+function lowered(css: string): string {
+  return css.replace(/(--[\w-]+)|[A-Z]+/g, (all, variable) => variable ?? all.toLowerCase());
+}
+
+function framesOf({ cssRules }: CSSKeyframesRule): Keyframes {
+  const frames: Keyframes = new Map();
+  for (const { keyText, style } of cssRules as unknown as CSSKeyframeRule[])
+    for (const percent of keyText.split(",").map(Number.parseFloat))
+      frames.set(
+        percent,
+        new Map([...(frames.get(percent) ?? []), ...declaredIn(style.cssText)[0]]),
+      );
+  return frames;
 }
 
 /** NaN if it is no plain length. */
@@ -139,7 +182,8 @@ function specificityOf(selector: string): number {
 
 /** Takes a shorthand apart. */
 function partsOf(name: string, value: string): [string, string][] {
-  const words = value.match(/(?:\([^()]*\)|\S)+/g) ?? [];
+  const words: string[] = value.match(/(?:\((?:\([^()]*\)|[^()])*\)|\S)+/g) ?? [];
+  if (name === "animation") return animationParts(value);
   if (name === "margin" || name === "padding") {
     const [top = "", right = top, bottom = top, left = right] = words;
     return Object.entries({ top, right, bottom, left }).map(([side, its]) => [
@@ -149,8 +193,14 @@ function partsOf(name: string, value: string): [string, string][] {
   }
   if (name === "background") {
     const colour = words.find((word) => !NO_COLOUR.test(word)) ?? "transparent";
-    const picture = /(url|gradient|image-set)\(/.test(value) ? value : "none";
-    return Object.entries({ "background-color": colour, "background-image": picture });
+    const pictures = words.filter((word) => /(url|gradient|image-set)\(/.test(word));
+    const [, size = "auto"] = /\/([^()]*)$/.exec(value) ?? [];
+    return Object.entries({
+      "background-color": colour,
+      "background-image": pictures.join(" ") || "none",
+      "background-size": size.replace("no-repeat", "").trim(),
+      "background-clip": words.includes("text") ? "text" : "border-box",
+    });
   }
   if (/^overflow-[xy]$/.test(name)) return value === "visible" ? [] : [["overflow", value]];
   const font = name === "font" && FONT.exec(value);

@@ -6,6 +6,8 @@ const STYLE_OF_TYPE: Record<string, string> = {
   i: "lower-roman",
   I: "upper-roman",
 };
+/** A marker with none of these is a bullet, as a hyphen or a dash alone is. */
+const MEANINGFUL = /[\p{L}\p{N}\p{Sc}−+±<≤≥≈~%✓✔✗✘✕×☑☒☐▲▼↑↓]/u;
 // biome-ignore format: a table
 const ROMAN = { m: 1000, cm: 900, d: 500, cd: 400, c: 100, xc: 90, l: 50, xl: 40, x: 10, ix: 9, v: 5, iv: 4, i: 1 };
 
@@ -13,6 +15,7 @@ const ROMAN = { m: 1000, cm: 900, d: 500, cd: 400, c: 100, xc: 90, l: 50, xl: 40
  * The number or letter that the source drew before each item of its numbered lists, or undefined if the
  * copy cannot prove it. Browsers copy a part of a list as if it were the whole, so a number is proved
  * only by an item's own `value`, or by copied words beyond the end that the list is counted from.
+ * A marker that the source spelled out ends in a space.
  */
 export function listNumbers(page: CopiedPage): Map<Element, string | undefined> {
   const numbers = new Map<Element, string | undefined>();
@@ -31,7 +34,10 @@ export function listNumbers(page: CopiedPage): Map<Element, string | undefined> 
       if (item.hasAttribute("value")) [number, isProved] = [(item as HTMLLIElement).value, true];
       const style = styleOf(item) || styleOf(list) || (isOrdered ? "decimal" : "disc");
       const isUnnumbered = /none|disc|circle|square/.test(style) && !/decimal|er-/.test(style);
-      if (!isUnnumbered) numbers.set(item, isProved ? spelled(number, style) : undefined);
+      const [, , marker] = /(["'])(.*)\1/.exec(style) ?? [];
+      if (marker !== undefined) {
+        if (MEANINGFUL.test(marker)) numbers.set(item, `${marker.trim()} `);
+      } else if (!isUnnumbered) numbers.set(item, isProved ? spelled(number, style) : undefined);
       number += reversed ? -1 : 1;
     }
   }

@@ -205,7 +205,8 @@ function offTheLine({ forms, sign }: typeof RAISED, ifTrueOnTheLine?: Spelling):
 /** Some programs put the number in the plain text themselves. */
 function numbered(number: string): Spelling {
   return (text, first) => {
-    if (!text.followsOwnWord(first)) text.wrap(first, `${number}. `, "");
+    if (!text.followsOwnWord(first))
+      text.wrap(first, number.endsWith(" ") ? number : `${number}. `, "");
   };
 }
 

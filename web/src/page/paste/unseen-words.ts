@@ -2,22 +2,20 @@
  * Finds the words of a copy that its reader never saw as a part of the text, though a browser copies many of
  * them. The node's `ElementStyle`, `Look` and `MarginNotes` have the same rules for an import.
  */
+import { areAlike, colourOf, colourOfGradients, over } from "./colours";
 import { type CopiedStyles, pixels } from "./copied-styles";
+import { OFF_THE_SCREEN_PIXELS, transformsConceal } from "./transforms";
 
 /** The comments of Word, Excel and Google Docs, and their marks. They may name a source. */
 const MARGIN_NOTE =
   ".msocomtxt, .MsoCommentText:has(a.msocomoff), div:has(> p:first-child > a[href*='#cmnt_ref']:first-child)";
 const NOTES_MARK = /#(_msocom_|cmnt)\d+$/;
 const CLIPS_ALL = /^(rect\(([01](px)?[, ]*){4}\)|inset\((50|100)%\)|circle\(0(px)?\))$/;
-const OFF_THE_SCREEN_PIXELS = -999;
-/** In each of red, green and blue. No eye tells such colours apart. */
-const LIKE_LEVELS = 8;
-const NAMED: Record<string, string> = {
-  white: "#ffffff",
-  window: "#ffffff",
-  black: "#000000",
-  windowtext: "#000000",
-};
+const FAINTEST = 0.02;
+const FILTERS_AWAY = /opacity\(0%?\)|blur\(([4-9]|[1-9]\d+)(\.\d+)?px\)/;
+const CUTS_OFF = /hidden|clip|auto|scroll/;
+/** A smaller gradient may be only a line under the words. */
+const FILLING = /^(|initial|auto|cover|contain|100%|100% 100%)$/;
 
 /** What an element passes on about whether its words can be seen. A colour is empty if it is unknown. */
 export interface Ink {
@@ -45,7 +43,8 @@ export function isMarginNote(element: Element, styles: CopiedStyles): boolean {
 }
 
 export function isSeen({ isConcealed, isVisible, isTiny, colour, background }: Ink): boolean {
-  const blendsIn = colour !== "" && areAlike(colour, background);
+  const blendsIn =
+    colour !== "" && background !== "" && areAlike(over(colour, background), background);
   return !isConcealed && isVisible && !isTiny && !blendsIn && colour !== "transparent";
 }
 
@@ -64,26 +63,36 @@ export function inkOf(element: Element, outer: Ink, hasSize: boolean, styles: Co
   const behind = styles.hasBorrowedBackground(element)
     ? ""
     : colourOf(style("background-color") || attribute("bgcolor"));
-  const hasPicture =
-    element.hasAttribute("background") || !/^(none|initial|)$/.test(style("background-image"));
-  const colour = own === "currentcolor" ? outer.colour : own || outer.colour;
+  const fill = colourOf(style("-webkit-text-fill-color").replace(/^(currentcolor|initial)$/, ""));
+  const colour = fill || (own === "currentcolor" ? outer.colour : own || outer.colour);
+  const plain = /^(initial|)$/.test(behind)
+    ? outer.background
+    : over(behind === "currentcolor" ? colour : behind, outer.background);
+  const pictures = style("background-image").replace(/^(none|initial)$/, "");
+  const isUneven = element.hasAttribute("background") || style("background-clip").includes("text");
+  const isFilled = FILLING.test(style("background-size"));
+  const painted = pictures ? (isFilled ? colourOfGradients(pictures, plain, colour) : "") : plain;
+  const background = isUneven ? "" : painted;
+  const isClipped = CUTS_OFF.test(styles.get(element.parentElement, "overflow"));
+  const atRest = (property: string) =>
+    /^(opacity|transform|scale|translate|filter)$/.test(property) && styles.mayFadeIn(element)
+      ? ""
+      : style(property);
   return {
-    isConcealed: outer.isConcealed || conceals(style, hasSize),
+    isConcealed: outer.isConcealed || conceals(atRest, hasSize, isClipped),
     isVisible: visibility ? !/hidden|collapse/.test(visibility) : outer.isVisible,
     isTiny: size ? pixels(size, outer.isTiny ? 0 : 16) <= 1 : outer.isTiny,
     // Such words are drawn with that picture.
-    colour: hasPicture && colour === "transparent" ? "" : colour,
-    background: hasPicture
-      ? ""
-      : /^(transparent|initial|)$/.test(behind)
-        ? outer.background
-        : behind === "currentcolor"
-          ? colour
-          : behind,
+    colour: (isUneven || pictures) && !background && colour === "transparent" ? "" : colour,
+    background,
   };
 }
 
-function conceals(style: (property: string) => string, hasSize: boolean): boolean {
+function conceals(
+  style: (property: string) => string,
+  hasSize: boolean,
+  isClipped: boolean,
+): boolean {
   const isAtMost = (most: number, ...properties: string[]) =>
     properties.map(style).some((value) => pixels(value) <= most && !/[1-9].*%/.test(value));
   // What overflows is cut off outside the padding.
@@ -92,40 +101,17 @@ function conceals(style: (property: string) => string, hasSize: boolean): boolea
   const isMoved = isOutOfFlow || style("position") === "relative";
   const isSized = hasSize || isOutOfFlow || /left|right/.test(style("float"));
   return (
-    (pixels(style("opacity")) === 0 && /^(none)?$/.test(style("animation-name"))) ||
+    pixels(style("opacity"), 1) <= FAINTEST ||
+    FILTERS_AWAY.test(style("filter")) ||
     (isMoved && isAtMost(OFF_THE_SCREEN_PIXELS, "left", "top")) ||
     (isOutOfFlow && CLIPS_ALL.test(style("clip"))) ||
     CLIPS_ALL.test(style("clip-path")) ||
     (isSized &&
       (style("content-visibility") === "hidden" ||
         isAtMost(OFF_THE_SCREEN_PIXELS, "text-indent", "margin-left") ||
-        style("scale") === "0" ||
-        /scale[xy]?\(0\)/.test(style("transform")) ||
-        (/hidden|clip|auto|scroll/.test(style("overflow")) &&
+        transformsConceal(style, isClipped) ||
+        (CUTS_OFF.test(style("overflow")) &&
           (isAtMost(1, "width", "max-width") ||
             (isAtMost(1, "height", "max-height") && !isPadded)))))
   );
-}
-
-function areAlike(one: string, other: string): boolean {
-  const level = (colour: string, at: number) => Number(`0x${colour.slice(at, at + 2)}`);
-  const areHex = /^(#[\da-f]{6}){2}$/.test(one + other);
-  return areHex
-    ? [1, 3, 5].every((at) => Math.abs(level(one, at) - level(other, at)) <= LIKE_LEVELS)
-    : one === other;
-}
-
-/** One spelling for the usual ways to write a colour. */
-function colourOf(value: string): string {
-  const [, ...rgb] = /^rgba?\( *(\d+)[, ]+(\d+)[, ]+(\d+)(?:[, /]+1)? *\)$/.exec(value) ?? [];
-  if (rgb.length > 0)
-    return `#${rgb.map((it) => Number(it).toString(16).padStart(2, "0")).join("")}`;
-  const [, lightness] =
-    /^hsla?\( *[\w.]+[, ]+[\d.]+%[, ]+(0|100)%(?:[, /]+1)? *\)$/.exec(value) ?? [];
-  if (lightness) return lightness === "0" ? "#000000" : "#ffffff";
-  // An attribute such as `bgcolor` needs no `#`.
-  if (/^[\da-f]{6}$/.test(value)) return `#${value}`;
-  if (/^#...$/.test(value)) return value.replace(/[^#]/g, "$&$&");
-  const isClear = /^(none|(rgb|hsl)a?\(([^,]*,){3} *[0.]+%? *\)|.*\/ *0%? *\)|#(.{3}0|.{6}00))$/;
-  return isClear.test(value) ? "transparent" : (NAMED[value] ?? value);
 }

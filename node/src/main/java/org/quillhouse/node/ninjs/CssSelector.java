@@ -9,7 +9,9 @@ import org.jsoup.nodes.Element;
 /// @param compounds from left to right
 /// @param key a class, an id or a tag that all its elements have, such as `.note`, or else `*`
 /// @param part its pseudo-element, such as `before`, or empty for the element itself
-record CssSelector(List<Compound> compounds, String key, String part, int specificity) {
+/// @param isKnown whether Chromium takes it for a selector
+record CssSelector(
+    List<Compound> compounds, String key, String part, int specificity, Applies isKnown) {
   /// What one element must be.
   interface Test {
     Applies to(Element element, PagePlaces page);

@@ -97,7 +97,7 @@ final class CssSyntax {
   }
 
   /// A string or an escape is one token, and so is any other character.
-  private static int endOfToken(String css, int from) {
+  static int endOfToken(String css, int from) {
     char first = css.charAt(from);
     int at = from + (first == '\\' ? 2 : 1);
     if (first == '"' || first == '\'') {

@@ -9,12 +9,16 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /// What one rule or one `style` says of the properties that can change the meaning of words.
-/// Shorthands are taken apart, and all values but `content` and variables are in lower case.
+/// Shorthands are taken apart, and all is in lower case but `content`, variables and a list's own
+/// marker.
 final class Declarations {
   private static final Set<String> PROPERTIES =
       Set.of(
           """
-          display visibility content-visibility opacity animation-name color background-color background-image \
+          display visibility content-visibility opacity filter color -webkit-text-fill-color \
+          background-color background-image background-size background-clip rotate backface-visibility \
+          animation-name animation-duration animation-delay animation-iteration-count \
+          animation-direction animation-fill-mode animation-play-state \
           overflow width height max-width max-height clip clip-path text-indent position top \
           bottom left right float transform translate scale margin-left margin-right padding-left \
           padding-right padding-top padding-bottom vertical-align font-size font-family font-weight font-style \
@@ -27,8 +31,10 @@ final class Declarations {
       Map.of(
           "text-decoration",
           "text-decoration-line",
-          "animation",
-          "animation-name",
+          "-webkit-background-clip",
+          "background-clip",
+          "-webkit-transform",
+          "transform",
           "white-space-collapse",
           "white-space",
           "font-variant",
@@ -45,6 +51,10 @@ final class Declarations {
   /// No real value of those properties is longer, but for a picture's address.
   static final int MAX_VALUE_LENGTH = 1_000;
 
+  private static final Pattern VARIABLE = Pattern.compile("--[^\\s,()]++");
+  private static final Pattern VARIABLE_OR_STRING =
+      Pattern.compile(VARIABLE + "|\"[^\"]*+\"|'[^']*+'");
+
   private static final Pattern IMPORTANT = Pattern.compile("(?i)!\\s*+important$");
 
   /// A browser passes over any other, and so keeps the one before it.
@@ -56,7 +66,7 @@ final class Declarations {
   private static final Pattern PICTURE = Pattern.compile("(url|gradient|image-set)\\(");
   private static final Pattern NO_COLOUR =
       Pattern.compile(
-          "[-+.\\d].*|[\\w-]*(url|gradient|image-set)\\(.*|.*(repeat|-box).*|none|scroll|fixed|local|left|right|top|bottom|center|auto|cover|contain|space|round|initial");
+          "[-+.\\d].*|[\\w-]*(url|gradient|image-set)\\(.*|.*(repeat|-box).*|none|scroll|fixed|local|left|right|top|bottom|center|auto|cover|contain|space|round|initial|text");
 
   private static final Pattern FONT =
       Pattern.compile(
@@ -76,30 +86,28 @@ final class Declarations {
     if (colon < 0) {
       return;
     }
-    String name = plain(declaration.substring(0, colon));
-    Matcher mark = IMPORTANT.matcher(declaration);
-    boolean isImportant = mark.find(colon);
-    int end = isImportant ? mark.start() : declaration.length();
+    String name = plain(declaration.substring(0, Math.min(colon, MAX_VALUE_LENGTH)));
+    int mark = declaration.lastIndexOf('!');
+    boolean isImportant =
+        mark > colon && IMPORTANT.matcher(declaration).region(mark, declaration.length()).matches();
+    int end = isImportant ? mark : declaration.length();
     if (name.equals("content") || name.startsWith("--")) {
       (isImportant ? important : normal).put(name, declaration.substring(colon + 1, end).strip());
     } else {
       String value = declaration.substring(colon + 1, Math.min(end, colon + MAX_VALUE_LENGTH));
-      set(OTHER_NAMES.getOrDefault(name, name), plain(value), isImportant ? important : normal);
+      boolean keepsStrings = name.startsWith("list-style");
+      set(
+          OTHER_NAMES.getOrDefault(name, name),
+          keepsStrings ? plain(value, VARIABLE_OR_STRING) : plain(value),
+          isImportant ? important : normal);
     }
   }
 
   private static void set(String name, String value, Map<String, String> into) {
     switch (value.isEmpty() ? "" : name) {
       case "font" -> setFont(value, into);
-      case "background" -> {
-        into.put(
-            "background-color",
-            CssSyntax.split(value, " ,/").stream()
-                .filter(it -> !NO_COLOUR.matcher(it).matches())
-                .findAny()
-                .orElse(CssValues.TRANSPARENT));
-        into.put("background-image", PICTURE.matcher(value).find() ? value : "none");
-      }
+      case "background" -> setBackground(value, into);
+      case "animation" -> Animations.takeApart(value, into);
       case "overflow-x", "overflow-y" -> {
         if (!value.equals("visible")) {
           into.put("overflow", value);
@@ -137,6 +145,28 @@ final class Declarations {
     }
   }
 
+  private static void setBackground(String value, Map<String, String> into) {
+    List<String> words = CssSyntax.split(value, " ,/");
+    String colour = Colours.TRANSPARENT;
+    String pictures = "";
+    for (String word : words) {
+      if (word.contains("(") && PICTURE.matcher(word).find()) {
+        pictures += (pictures.isEmpty() ? "" : ",") + word;
+      } else if (word.startsWith("#") || !NO_COLOUR.matcher(word).matches()) {
+        colour = word;
+      }
+    }
+    int slash = CssSyntax.find(value, 0, "/");
+    into.put("background-color", colour);
+    into.put("background-image", pictures.isEmpty() ? "none" : pictures);
+    into.put(
+        "background-size",
+        slash == value.length()
+            ? "auto"
+            : value.substring(slash + 1).replace("no-repeat", "").strip());
+    into.put("background-clip", words.contains("text") ? "text" : "border-box");
+  }
+
   private static void setFont(String value, Map<String, String> into) {
     Matcher font = FONT.matcher(value);
     if (font.find()) {
@@ -148,7 +178,18 @@ final class Declarations {
     }
   }
 
-  private static String plain(String css) {
-    return CssSyntax.unescaped(css).strip().toLowerCase(Locale.ROOT).replace('\n', ' ');
+  /// In lower case, but for the names of variables.
+  static String plain(String css) {
+    return css.contains("--")
+        ? plain(css, VARIABLE)
+        : CssSyntax.unescaped(css).strip().toLowerCase(Locale.ROOT).replace('\n', ' ');
+  }
+
+  private static String plain(String css, Pattern kept) {
+    String[] parts = kept.splitWithDelimiters(CssSyntax.unescaped(css).strip(), -1);
+    for (int at = 0; at < parts.length; at += 2) {
+      parts[at] = parts[at].toLowerCase(Locale.ROOT);
+    }
+    return String.join("", parts).replace('\n', ' ');
   }
 }

@@ -1,6 +1,5 @@
 package org.quillhouse.node.ninjs;
 
-import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
   static final ElementStyle NONE = new ElementStyle(Map.of(), null);
 
-  private static final int MAX_VARIABLES = 8;
-  private static final int OFF_THE_SCREEN_PIXELS = -999;
+  private static final int MAX_VARIABLES = 16;
+  static final int OFF_THE_SCREEN_PIXELS = -999;
   private static final Pattern CLIPS_ALL =
       Pattern.compile("rect\\(([01](px)?[, ]*){4}\\)|inset\\((50|100)%\\)|circle\\(0(px)?\\)");
 
-  private static final Pattern SHRINKS_AWAY = Pattern.compile(".*scale[xy]?\\(0\\).*");
+  private static final double FAINTEST = 0.02;
+  private static final Pattern FILTERS_AWAY =
+      Pattern.compile(".*(opacity\\(0%?\\)|blur\\(([4-9]|[1-9]\\d++)(\\.\\d++)?px\\)).*");
   private static final Pattern CUTS_OFF = Pattern.compile(".*(hidden|clip|auto|scroll).*");
   private static final String[] SIDES = {
     "margin-left", "margin-right", "padding-left", "padding-right"
@@ -35,13 +36,25 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
   /// Empty if it has none, or takes its parent's.
   String get(String property) {
     String value = values.getOrDefault(property, "");
-    for (int left = MAX_VARIABLES; left > 0 && isWholeVariable(value); left--) {
-      String inside = value.substring("var(".length(), value.length() - 1);
+    for (int left = MAX_VARIABLES; left > 0 && mayHaveVariable(value); left--) {
+      int from = variableIn(value);
+      if (from == value.length()) {
+        break;
+      }
+      int end = CssSyntax.find(value, from + "var(".length(), ")");
+      String inside = value.substring(from + "var(".length(), end);
       int comma = CssSyntax.find(inside, 0, ",");
-      value = variable(inside.substring(0, comma).strip().toLowerCase(Locale.ROOT));
+      String set = variable(inside.substring(0, comma).strip());
+      set = set.isEmpty() && comma < inside.length() ? inside.substring(comma + 1).strip() : set;
+      if (set.isEmpty()) {
+        // A variable that is not set spoils the whole value.
+        return "";
+      }
+      boolean isWords = property.equals("content") || property.equals("list-style-type");
       value =
-          value.isEmpty() && comma < inside.length() ? inside.substring(comma + 1).strip() : value;
-      value = property.equals("content") ? value : value.toLowerCase(Locale.ROOT);
+          value.substring(0, from)
+              + (isWords ? set : Declarations.plain(set))
+              + value.substring(Math.min(value.length(), end + 1));
     }
     return value.equals("inherit") || value.equals("unset") ? "" : value;
   }
@@ -64,16 +77,15 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
     }
     boolean isSized = hasSize || isOutOfFlow() || !get("float").isEmpty();
     boolean isMoved = isOutOfFlow() || get("position").equals("relative");
-    boolean mayFadeIn = !get("animation-name").isEmpty() && !get("animation-name").equals("none");
-    return (pixels("opacity") == 0 && !mayFadeIn)
+    return CssValues.pixels(get("opacity"), 1) <= FAINTEST
+        || is("filter", FILTERS_AWAY)
         || (isMoved && any(OFF_THE_SCREEN_PIXELS, "left", "top"))
         || (isOutOfFlow() && is("clip", CLIPS_ALL))
         || is("clip-path", CLIPS_ALL)
         || (isSized
             && (get("content-visibility").equals("hidden")
                 || any(OFF_THE_SCREEN_PIXELS, "text-indent", "margin-left")
-                || get("scale").equals("0")
-                || is("transform", SHRINKS_AWAY)
+                || Transforms.conceal(this, outer != null && outer.is("overflow", CUTS_OFF))
                 || (is("overflow", CUTS_OFF)
                     && (any(1, "width", "max-width")
                         || (any(1, "height", "max-height") && !hasRoomAbove())))));
@@ -107,10 +119,17 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
     return false;
   }
 
-  private static boolean isWholeVariable(String value) {
-    return value.length() < Declarations.MAX_VALUE_LENGTH
-        && value.startsWith("var(")
-        && CssSyntax.find(value, "var(".length(), ")") == value.length() - 1;
+  private static boolean mayHaveVariable(String value) {
+    return value.length() < Declarations.MAX_VALUE_LENGTH && value.contains("--");
+  }
+
+  /// The first that is in no string, or else the length.
+  private static int variableIn(String value) {
+    int at = 0;
+    while (at < value.length() && !value.regionMatches(true, at, "var(", 0, "var(".length())) {
+      at = CssSyntax.endOfToken(value, at);
+    }
+    return at;
   }
 
   private String variable(String name) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jsoup.nodes.Element;
 import org.quillhouse.node.ninjs.Shown.Box;
 
@@ -13,6 +14,10 @@ final class HtmlList {
       List.of("m", "cm", "d", "cd", "c", "xc", "l", "xl", "x", "ix", "v", "iv", "i");
   private static final int[] VALUES = {1000, 900, 500, 400, 100, 90, 50, 40, 10, 9, 5, 4, 1};
   private static final int MAX_LETTERED = 3_999;
+
+  /// A marker with none of these is a bullet, as a hyphen or a dash alone is.
+  private static final Pattern MEANINGFUL =
+      Pattern.compile("[\\p{L}\\p{N}\\p{Sc}−+±<≤≥≈~%✓✔✗✘✕×☑☒☐▲▼↑↓]");
 
   private record Item(Box box, String style) {}
 
@@ -80,7 +85,7 @@ final class HtmlList {
           default -> {
             if (style.length() >= 2 && "\"'".indexOf(style.charAt(0)) >= 0) {
               String words = style.substring(1, style.length() - 1).strip();
-              yield words.codePoints().anyMatch(Character::isLetterOrDigit) ? words : "";
+              yield MEANINGFUL.matcher(words).find() ? words : "";
             }
             drop.accept("a list's own numerals, for which 1, 2, 3 stand");
             yield number + ".";

@@ -46,6 +46,10 @@ record Look(
 
   private static final Set<String> NO_PICTURE = Set.of("", "none", "initial");
 
+  /// A smaller gradient may be only a line under the words.
+  private static final Set<String> FILLING =
+      Set.of("", "initial", "auto", "cover", "contain", "100%", "100% 100%");
+
   enum Spaces {
     COLLAPSED,
     ONLY_LINES_KEPT,
@@ -56,11 +60,19 @@ record Look(
   ///
   /// @param background empty if it is a picture
   record Ink(boolean isVisible, String colour, String background) {
-    static final Ink PLAIN = new Ink(true, CssValues.BLACK, CssValues.WHITE);
+    static final Ink PLAIN = new Ink(true, Colours.BLACK, Colours.WHITE);
 
     boolean blendsIn() {
-      return CssValues.areAlike(colour, background)
-          || (colour.equals(CssValues.TRANSPARENT) && !background.isEmpty());
+      return !background.isEmpty()
+          && Colours.areAlike(Colours.over(colour, background), background);
+    }
+
+    /// Whether only a browser can tell that. Plain black and white are taken to go with any colour.
+    boolean mayBlendIn() {
+      return (Colours.isUnknown(colour) || Colours.isUnknown(background))
+          && !background.isEmpty()
+          && !background.equals(Colours.WHITE)
+          && !colour.equals(Colours.BLACK);
     }
 
     Ink inner(Element element, ElementStyle style) {
@@ -68,27 +80,33 @@ record Look(
       String own =
           or(
               style.get("color"),
-              CssValues.inAttribute(
-                  lower(element.attr(element.nameIs("body") ? "text" : "color"))));
+              Colours.inAttribute(lower(element.attr(element.nameIs("body") ? "text" : "color"))));
       boolean isLink = element.nameIs("a") && element.hasAttr("href");
       own = isLink && !style.values().containsKey("color") ? "linktext" : own;
-      own = own.isEmpty() || own.equals("currentcolor") ? colour : CssValues.colour(own);
+      own = or(style.get("-webkit-text-fill-color").replace("currentcolor", ""), own);
+      own = own.isEmpty() || own.equals("currentcolor") ? colour : Colours.spelled(own);
       String behind =
-          or(style.get("background-color"), CssValues.inAttribute(lower(element.attr("bgcolor"))));
+          or(style.get("background-color"), Colours.inAttribute(lower(element.attr("bgcolor"))));
       behind = behind.equals("currentcolor") ? own : behind;
-      behind = CssValues.colour(behind.isEmpty() ? CssValues.TRANSPARENT : behind);
-      boolean hasPicture =
-          element.hasAttr("background") || !NO_PICTURE.contains(style.get("background-image"));
+      behind =
+          behind.isEmpty() || behind.equals("initial")
+              ? background
+              : Colours.over(Colours.spelled(behind), background);
+      String pictures = style.get("background-image");
+      if (element.hasAttr("background") || style.get("background-clip").contains("text")) {
+        behind = "";
+      } else if (!NO_PICTURE.contains(pictures)) {
+        behind =
+            FILLING.contains(style.get("background-size"))
+                ? Colours.ofGradients(pictures, behind, own).orElse("")
+                : "";
+      }
       return new Ink(
           visibility.isEmpty()
               ? isVisible
               : !visibility.equals("hidden") && !visibility.equals("collapse"),
           own,
-          hasPicture
-              ? ""
-              : behind.equals(CssValues.TRANSPARENT) || behind.equals("initial")
-                  ? background
-                  : behind);
+          behind);
     }
   }
 

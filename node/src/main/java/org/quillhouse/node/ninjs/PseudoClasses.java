@@ -28,7 +28,28 @@ final class PseudoClasses {
   private static final Pattern NTH =
       Pattern.compile("(?:([-+]?)(\\d{0,9})n)?(?:\\+?(-?\\d{1,9}))?");
 
+  /// Those that Chromium knows, besides the ones above.
+  private static final Set<String> OTHER_CLASSES =
+      HtmlTags.names(
+          "root scope link any-link checked disabled open empty lang dir defined read-only first-child last-child only-child first-of-type last-of-type only-of-type nth-child nth-last-child nth-of-type nth-last-of-type -webkit-autofill -webkit-any-link -webkit-full-screen");
+
+  private static final Set<String> ELEMENTS =
+      HtmlTags.names(
+          "marker selection placeholder backdrop file-selector-button cue slotted part details-content highlight target-text spelling-error grammar-error");
+
   private PseudoClasses() {}
+
+  /// Whether Chromium knows this pseudo-class, or with two colons this pseudo-element.
+  static Applies isKnown(String colons, String name) {
+    boolean isListed =
+        colons.length() == 2
+            ? ELEMENTS.contains(name) || name.startsWith("-webkit-")
+            : (NEVER.contains(name) && !name.equals("playing"))
+                || OF_CONTROLS.contains(name)
+                || OTHER_CLASSES.contains(name);
+    boolean isAnothers = name.startsWith("-") && !name.startsWith("-webkit-");
+    return isListed ? Applies.YES : isAnothers ? Applies.NO : Applies.UNKNOWN;
+  }
 
   static Test named(String name, String argument) {
     return switch (name) {

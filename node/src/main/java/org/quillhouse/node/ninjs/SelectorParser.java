@@ -39,6 +39,7 @@ final class SelectorParser {
   private String part = "";
   private int specificity;
   private int compoundStart;
+  private Applies isKnown = Applies.YES;
 
   private SelectorParser(String written) {
     this.written = written;
@@ -48,7 +49,7 @@ final class SelectorParser {
   static Optional<CssSelector> parse(String written) {
     if (written.length() > MAX_LENGTH) {
       var unknown = new Compound(' ', List.of((_, _) -> Applies.UNKNOWN));
-      return Optional.of(new CssSelector(List.of(unknown), "*", "", 0));
+      return Optional.of(new CssSelector(List.of(unknown), "*", "", 0, Applies.UNKNOWN));
     }
     return new SelectorParser(written).read(List.of());
   }
@@ -60,9 +61,14 @@ final class SelectorParser {
     }
     var tests = new ArrayList<Test>();
     char combinator = ' ';
+    Matcher between = COMBINATOR.matcher(written);
     for (int at = 0; at < written.length(); ) {
-      Matcher between = COMBINATOR.matcher(written).region(at, written.length());
-      if (between.lookingAt()) {
+      if (between.region(at, written.length()).lookingAt()) {
+        // It needs a compound on each side, and none may follow a pseudo-element.
+        boolean lacksLeft = at == compoundStart && (at > 0 || anchor.isEmpty());
+        if (lacksLeft || between.end() == written.length() || !part.isEmpty()) {
+          return Optional.empty();
+        }
         if (at > 0) {
           compounds.add(new Compound(combinator, tests));
         }
@@ -79,7 +85,8 @@ final class SelectorParser {
       }
     }
     compounds.add(new Compound(combinator, tests));
-    return Optional.of(new CssSelector(compounds, key, part, specificity));
+    return Optional.of(new CssSelector(compounds, key, part, specificity, isKnown))
+        .filter(_ -> isKnown != Applies.NO);
   }
 
   /// Returns where it ends, or -1.
@@ -96,6 +103,15 @@ final class SelectorParser {
     String lower = name.toLowerCase(Locale.ROOT);
     boolean isCall = written.startsWith("(", simple.end());
     int end = isCall ? CssSyntax.find(written, simple.end() + 1, ")") : simple.end() - 1;
+    if (!beginsName(simple.start(3), simple.end(3))) {
+      return -1;
+    } else if (name.contains("|") && !written.contains("\\|")) {
+      isKnown = isKnown.and(Applies.UNKNOWN);
+    } else if (sign.startsWith(":")
+        && !OLD_PARTS.contains(lower)
+        && !(sign.equals(":") && OF_SELECTORS.contains(lower))) {
+      isKnown = isKnown.and(PseudoClasses.isKnown(sign, lower));
+    }
     if (sign.equals("::") || (sign.equals(":") && OLD_PARTS.contains(lower))) {
       part += lower;
     } else if (sign.equals(":")) {
@@ -112,6 +128,11 @@ final class SelectorParser {
       specificity += sign.equals("#") ? ID : CLASS;
     }
     return end + 1;
+  }
+
+  private boolean beginsName(int from, int end) {
+    int at = written.charAt(from) == '-' ? from + 1 : from;
+    return at < end && (written.charAt(at) < '0' || written.charAt(at) > '9');
   }
 
   private int addAttribute(int from, List<Test> tests) {
@@ -178,6 +199,11 @@ final class SelectorParser {
         CssSyntax.split(argument, ",").stream()
             .flatMap(it -> new SelectorParser(it).read(anchor).stream())
             .toList();
+    // Only these two pass over a choice that they do not know.
+    if (!name.equals("is") && !name.equals("where")) {
+      isKnown = isKnown.and(Applies.of(choices.size() == CssSyntax.split(argument, ",").size()));
+      choices.forEach(it -> isKnown = isKnown.and(it.isKnown()));
+    }
     if (!name.equals("where")) {
       specificity += choices.stream().mapToInt(CssSelector::specificity).max().orElse(0);
     }

@@ -169,6 +169,11 @@ final class ShownPage {
       }
       return;
     }
+    if (first < written.length() && look.ink().mayBlendIn()) {
+      throw HttpProblem.badRequest(
+          "Some words may have the colour of their background, and only a browser can tell. Write"
+              + " the two colours as rgb(), hsl() or oklch().");
+    }
     for (int at = 0; at < first; at++) {
       last = isSpace(written.charAt(at)) && last != Follows.BREAK ? Follows.SPACE : last;
     }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -55,6 +56,7 @@ final class StyleSheets {
           .thenComparingInt(Rule::order);
 
   private final PagePlaces places;
+  private final Animations animations;
   private final ReadingCost cost;
   private final Consumer<String> drop;
 
@@ -68,6 +70,7 @@ final class StyleSheets {
 
   StyleSheets(Element page, ReadingCost cost, Consumer<String> drop) {
     places = new PagePlaces(page, cost);
+    animations = new Animations(cost);
     this.cost = cost;
     this.drop = drop;
     for (Element sheet : page.getElementsByTag("style")) {
@@ -105,12 +108,15 @@ final class StyleSheets {
       all.add(attributes.computeIfAbsent(style, this::declaredIn));
     }
     if (all.size() <= 1 && (all.isEmpty() || all.getFirst().important.isEmpty())) {
-      return all.isEmpty() ? Map.of() : all.getFirst().normal;
+      return all.isEmpty() ? Map.of() : animations.atRest(all.getFirst().normal);
     }
     var won = new HashMap<String, String>();
     all.forEach(it -> won.putAll(it.normal));
     all.forEach(it -> won.putAll(it.important));
-    return won;
+    Map<String, String> rested = animations.atRest(won);
+    // No animation changes what is important.
+    all.forEach(it -> rested.putAll(it.important));
+    return rested;
   }
 
   /// Such as `.note`. A page has few lists of classes, and has each many times.
@@ -199,20 +205,37 @@ final class StyleSheets {
             declared.add(head);
           } else if (head.startsWith("@")) {
             readAtRule(lower(head), body, within);
-          } else {
+          } else if (!head.endsWith(",") && !head.startsWith(",")) {
             cost.before(head, BYTES_TO_SPLIT);
             CLASS.matcher(head).results().forEach(it -> classes.add(lower(it.group())));
             read(body, within.inner(selectorsOf(head, within.selectors), true, false));
           }
         });
-    for (String written : declared.isEmpty() ? List.<String>of() : within.selectors) {
+    if (!declared.isEmpty()) {
+      addRules(declared, within, place);
+    }
+  }
+
+  /// A browser passes over a whole list for one selector that it does not know.
+  private void addRules(Declarations declared, Within within, int place) {
+    List<CssSelector> selectors = new ArrayList<>(within.selectors.size());
+    Applies isRead = Applies.YES;
+    for (String written : within.selectors) {
       cost.step();
-      SelectorParser.parse(written)
-          .ifPresent(it ->
-              rules
-                  .computeIfAbsent(it.part(), _ -> new HashMap<>())
-                  .computeIfAbsent(it.key(), _ -> new ArrayList<>())
-                  .add(new Rule(written, it, declared, within, place)));
+      Optional<CssSelector> selector = SelectorParser.parse(written);
+      isRead = isRead.and(selector.map(CssSelector::isKnown).orElse(Applies.NO));
+      if (isRead == Applies.NO) {
+        return;
+      }
+      selectors.add(selector.orElseThrow());
+    }
+    Within around = isRead == Applies.YES ? within : within.inner(within.selectors, false, false);
+    for (int at = 0; at < selectors.size(); at++) {
+      CssSelector it = selectors.get(at);
+      rules
+          .computeIfAbsent(it.part(), _ -> new HashMap<>())
+          .computeIfAbsent(it.key(), _ -> new ArrayList<>())
+          .add(new Rule(within.selectors.get(at), it, declared, around, place));
     }
   }
 
@@ -233,6 +256,11 @@ final class StyleSheets {
   }
 
   private void readAtRule(String head, String body, Within within) {
+    if (head.matches("(?s)@(-webkit-)?keyframes\\s.*")) {
+      cost.before(body, BYTES_TO_SPLIT);
+      animations.read(head.substring(head.indexOf('s') + 1).strip(), body);
+      return;
+    }
     Applies applies =
         head.startsWith("@media")
             ? appliesOn(head.substring("@media".length()))
