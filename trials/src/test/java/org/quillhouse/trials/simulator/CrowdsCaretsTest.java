@@ -1,18 +1,25 @@
 package org.quillhouse.trials.simulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.laptop.StoryWatcher;
 import org.quillhouse.sync.protocol.Presence;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
+import org.quillhouse.trials.simulator.world.SimSocket;
 
 /// A crowd's carets never hold up a key: however many move at once, they cost each second no more
 /// than the crowd is large, and everybody still comes to see exactly who is there.
@@ -61,6 +68,41 @@ class CrowdsCaretsTest {
     windows.removeLast().story.close();
 
     assertThat(cluster.millisUntil(this::doAllSeeEachOther)).isLessThan(1_000);
+  }
+
+  @Test
+  void aCrowdsCaretsShareThePacketsOfItsKeys() {
+    for (int i = 0; i < 120; i++) {
+      windows.add(new Window("reader-" + i, i));
+    }
+    cluster.millisUntil(this::doAllSeeEachOther);
+    var packets = new HashMap<String, Set<Class<?>>>();
+    cluster.observe((caller, node) ->
+        new SimSocket.Observer() {
+          @Override
+          public void onRequest(byte[] message) {}
+
+          @Override
+          public void onReply(byte[] message) {
+            if (caller.startsWith("reader-")) {
+              packets
+                  .computeIfAbsent(caller + node + cluster.time.nowMicros(), _ -> new HashSet<>())
+                  .add(ReplyCodec.decode(message).getClass());
+            }
+          }
+        });
+
+    for (int key = 0; key < 300; key++) {
+      windows.getFirst().story.insert(0, "a");
+      windows.get(key % 120).moveTo("place " + key);
+      cluster.pass(7);
+    }
+
+    var withCarets = packets.values().stream().filter(it -> it.contains(Reply.Presences.class));
+    Map<Boolean, Long> byKeys =
+        withCarets.collect(partitioningBy(it -> it.contains(Reply.Edits.class), counting()));
+    assertThat(byKeys.get(true)).isGreaterThan(5 * byKeys.get(false));
+    assertThat(cluster.millisUntil(this::doAllSeeEachOther)).isLessThan(5_000);
   }
 
   private long caretBytesOfASecond() {

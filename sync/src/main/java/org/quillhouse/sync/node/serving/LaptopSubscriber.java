@@ -520,11 +520,12 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     return state() == State.LIVE && session.isKeepingUp();
   }
 
-  /// Returns the message's size, for which the reader is charged.
+  /// Returns the message's size, for which the reader is charged. A crowd's carets share the
+  /// packets of its next keys, and no acknowledgement waits for them to be written.
   int sendPresences(List<Presence> presences) {
     byte[] reply = context.encode(new Reply.Presences(id(), presences));
     session.charge(reply.length / 8);
-    session.send(reply, true);
+    session.send(reply, !Objects.requireNonNull(story()).audience().writesInTurn());
     return reply.length;
   }
 
