@@ -9,6 +9,7 @@ import org.quillhouse.trials.bench.CatchUpBench;
 import org.quillhouse.trials.bench.DeliveryBench;
 import org.quillhouse.trials.bench.DeskBench;
 import org.quillhouse.trials.bench.DesksBench;
+import org.quillhouse.trials.bench.DialsBench;
 import org.quillhouse.trials.bench.ElectionNightBench;
 import org.quillhouse.trials.bench.FailoverBench;
 import org.quillhouse.trials.bench.HotStoryBench;
@@ -42,6 +43,7 @@ import picocli.CommandLine.Command;
       OpenBench.class,
       SlowLinkBench.class,
       ElectionNightBench.class,
+      DialsBench.class,
       CapacityBench.class,
       SaturationBench.class,
       AgedClusterBench.class,

@@ -143,7 +143,9 @@ public final class LightLaptop {
     return stories.values();
   }
 
+  /// The keys that it misses are not timed.
   public void stop() {
+    uses.forEach(use -> use.hasBeenLive = false);
     failover.disconnect();
   }
 

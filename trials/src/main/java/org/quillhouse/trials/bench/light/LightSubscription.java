@@ -41,6 +41,7 @@ final class LightSubscription implements NodeConnection.Stream {
   private final LatestBatches batches;
   private final int number;
   private final CoalescingTimer afterGap;
+  private final CoalescingTimer reminder;
   private final ArrayDeque<Offer> inFlight = new ArrayDeque<>(MAX_OFFERS);
 
   /// The authors that the node's stream has numbered, once it is live.
@@ -72,6 +73,7 @@ final class LightSubscription implements NodeConnection.Stream {
     batches = story.shared().batchesFrom(connection.node());
     number = connection.add(this);
     afterGap = new CoalescingTimer(clock, this::offer);
+    reminder = new CoalescingTimer(clock, this::tellIfBusy);
     catchUpAtMillis = clock.nowMillis();
     Version has =
         story.savedVersion().within(Protocol.MAX_OPEN_VERSION_BYTES, story.author().user());
@@ -105,10 +107,13 @@ final class LightSubscription implements NodeConnection.Stream {
     connection.failover().reviewAfterTimeout(now);
   }
 
-  /// The product also looks on a timer, so it may tell sooner than this.
   private void tellIfBusy() {
     int gapMillis = connection.offerGapMillis();
-    if (gapMillis == 0 || acknowledgedKeys == story.typedKeys()) {
+    if (offerFromMillis == NEVER || acknowledgedKeys == story.typedKeys()) {
+      return;
+    }
+    reminder.runWithin(NOTICEABLE_GAP_MILLIS);
+    if (gapMillis == 0) {
       return;
     }
     long now = clock.nowMillis();

@@ -93,6 +93,21 @@ final class LightBenchLaptop extends BenchLaptop {
     return super.export(toSharedMicros, nodes);
   }
 
+  /// Dials again after [#stop], and completes with the [System#nanoTime] at which it is live.
+  CompletableFuture<Long> resume() {
+    var live = new CompletableFuture<Long>();
+    thread()
+        .execute(() -> {
+          laptop()
+              .whenLive(() -> {
+                onCaughtUp();
+                live.complete(System.nanoTime());
+              });
+          laptop().resume();
+        });
+    return live;
+  }
+
   @Override
   CompletableFuture<Boolean> stop() {
     return laptop == null
