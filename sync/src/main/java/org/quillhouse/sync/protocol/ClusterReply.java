@@ -16,7 +16,11 @@ public sealed interface ClusterReply extends Reply.ToNode {
       implements ClusterReply {}
 
   /// Answers a node's [Request.Ping], unless this node's disk is stuck.
-  record Heartbeat(DiskProgress progress) implements ClusterReply {}
+  ///
+  /// @param sentAtMillis by the sender's own clock, whose origin is arbitrary
+  /// @param behindMillis the longest that any peer's reply has lately waited for the sender to read
+  record Heartbeat(DiskProgress progress, long sentAtMillis, int behindMillis, boolean isOverloaded)
+      implements ClusterReply {}
 
   /// The sender's clocks. It follows [Greeted], and comes with a [Heartbeat] once a second.
   ///

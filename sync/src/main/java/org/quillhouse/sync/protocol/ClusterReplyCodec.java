@@ -66,9 +66,16 @@ final class ClusterReplyCodec {
         out.writeString(node);
         out.writeVarint(incarnation);
       }
-      case Heartbeat(DiskProgress progress) -> {
+      case Heartbeat(
+              DiskProgress progress,
+              long sentAtMillis,
+              int behindMillis,
+              boolean isOverloaded) -> {
         out.writeByte(HEARTBEAT);
         ValueCodecs.writeProgress(out, progress);
+        out.writeVarint(sentAtMillis);
+        out.writeVarint(behindMillis);
+        out.writeBoolean(isOverloaded);
       }
       case Clocks(long pingId, var reading) -> {
         begin(out, CLOCKS, pingId);
@@ -148,7 +155,9 @@ final class ClusterReplyCodec {
               in.readVarint(),
               ValueCodecs.readProgress(in),
               readList(in, ValueCodecs::readPlacement));
-      case HEARTBEAT -> new Heartbeat(ValueCodecs.readProgress(in));
+      case HEARTBEAT ->
+          new Heartbeat(
+              ValueCodecs.readProgress(in), in.readVarint(), in.readInt(), in.readBoolean());
       case CLOCKS -> new Clocks(in.readVarint(), ValueCodecs.readClocks(in));
       case NEWS -> new News(in.readVarint(), ValueCodecs.readClocks(in));
       case LOAD -> new Load(in.readInt(), in.readInt(), in.readBoolean());

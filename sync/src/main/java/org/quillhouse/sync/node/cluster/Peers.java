@@ -90,7 +90,10 @@ public final class Peers {
   /// A laptop is never sent to a node that is farther away than this one, or is not prompt.
   public boolean mayRedirectTo(String name) {
     FailureDetector detector = detectorOf(name);
-    return detector != null && detector.isPrompt() && distanceMillis(name) == 0;
+    return detector != null
+        && detector.isPrompt()
+        && distanceMillis(name) == 0
+        && !get(name).isBehind();
   }
 
   /// The other two nodes of this one's triple, which hear from it all the time.
@@ -247,6 +250,15 @@ public final class Peers {
       }
     }
     return false;
+  }
+
+  /// The longest that any peer's reply has lately waited for this node to read it.
+  public int behindMillis() {
+    long most = 0;
+    for (Peer peer : peers.values()) {
+      most = Math.max(most, peer.backlogMillis());
+    }
+    return Math.clamp(most, 0, Integer.MAX_VALUE);
   }
 
   boolean isInAnotherRack(Peer peer) {

@@ -36,7 +36,7 @@ public interface HomeListener {
   /// The other homes have been asked for their reports, and this node may give its own.
   void onProbeSent(long probe);
 
-  /// The story has been without two homes for another second.
+  /// The story has been without two homes for another second, or hears them seconds late.
   void onNoQuorum();
 
   /// Whether anyone but another home has the story open here.

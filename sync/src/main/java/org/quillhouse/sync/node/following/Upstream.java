@@ -126,6 +126,11 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     return inSync && peer.isAnswering();
   }
 
+  /// The same, or its overload explains why it is not. Any other node would wait for it too.
+  boolean isHealthyOrOnlySlow() {
+    return inSync && (peer.isAnswering() || peer.isOnlySlow());
+  }
+
   /// The last time at which the peer was in sync, and had only access records that it has sent
   /// (R20).
   long accessAsOfMillis() {
@@ -186,6 +191,11 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   @Override
   public void onSilent() {
     story.requestTicks();
+  }
+
+  @Override
+  public void onBehind() {
+    upstreams.leaveIfBehind();
   }
 
   @Override

@@ -64,6 +64,7 @@ public final class Upstreams {
   private long probedMillis;
   private long askedMillis;
   private long toldNeedMillis = Long.MIN_VALUE / 2;
+  private long leftAtMillis = Long.MIN_VALUE / 2;
   private long forgotMillis = Long.MIN_VALUE;
   private boolean wasSlow;
   private long accessAsOfMillis = Long.MIN_VALUE;
@@ -332,10 +333,13 @@ public final class Upstreams {
   /// Sends the story's laptops elsewhere each second that it is without two homes (R10).
   private boolean checkQuorum(long now) {
     int homes = sync.isInSync() && !commit.isStuck() ? 1 : 0;
+    int slowHomes = 0;
     long silentMillis = 0;
     for (Upstream upstream : upstreams) {
       if (upstream.isHealthy()) {
         homes++;
+      } else if (upstream.isHealthyOrOnlySlow()) {
+        slowHomes++;
       } else if (upstream.isInSync()) {
         silentMillis = Math.max(silentMillis, upstream.peer().silentMillis());
       }
@@ -350,11 +354,25 @@ public final class Upstreams {
     if (areTwoHomesCatchingUp()) {
       followed.jointStart().onTwoHomesCatchingUp();
       withoutQuorumSinceMillis = now;
-    } else if (now - withoutQuorumSinceMillis >= ELSEWHERE_MILLIS) {
+    } else if (homes + slowHomes < 2 && now - withoutQuorumSinceMillis >= ELSEWHERE_MILLIS) {
       withoutQuorumSinceMillis = now;
       listener.onNoQuorum();
     }
     return false;
+  }
+
+  /// Sends the story's laptops elsewhere if it has two homes only with those whose replies this
+  /// node reads seconds late. It is then not only busy, and its laptops' patience would be in vain.
+  void leaveIfBehind() {
+    long now = clock.nowMillis();
+    int homes = sync.isInSync() ? 1 : 0;
+    for (Upstream upstream : upstreams) {
+      homes += upstream.isHealthyOrOnlySlow() && !upstream.peer().isThisNodeBehind() ? 1 : 0;
+    }
+    if (homes < 2 && now - leftAtMillis >= ELSEWHERE_MILLIS / 2) {
+      leftAtMillis = now;
+      listener.onNoQuorum();
+    }
   }
 
   private Upstream upstreamTo(String peer) {

@@ -43,6 +43,9 @@ public final class SimHost {
   /// Sites lie on a line, and a packet takes the difference between two machines' places.
   public int siteMicros;
 
+  /// How long other nodes' messages lie unread here, as on a node that has fallen behind.
+  public long unreadMicros;
+
   /// Its link loses one packet in so many, or none if this is 0.
   public int losesOneIn;
 

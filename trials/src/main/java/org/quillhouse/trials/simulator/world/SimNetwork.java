@@ -85,7 +85,7 @@ public final class SimNetwork {
     return usual
         + Math.abs(from.siteMicros - to.siteMicros)
         + (losesOneIn > 0 && random.oneIn(losesOneIn) ? RESEND_MILLIS * EventQueue.MILLI : 0)
-        + (from.isLaptop || to.isLaptop ? 0 : serverDelayMicros)
+        + (from.isLaptop || to.isLaptop ? 0 : serverDelayMicros + to.unreadMicros)
         + random.nextInt(usual)
         + (lost ? random.scaled(5, MAX_STALL_MILLIS) * EventQueue.MILLI : 0);
   }
