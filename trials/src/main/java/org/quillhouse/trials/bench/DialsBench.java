@@ -74,7 +74,7 @@ public final class DialsBench extends ClusterBenchmark {
       }
       run.answerCheck().checkAll();
 
-      measurements.add("readers that dialled", "", waits.count());
+      measurements.add("readers that dialled", "", (double) waits.count());
       measurements.add("a reader is live again, p50", "ms", waits.median());
       measurements.add("a reader is live again, p99", "ms", waits.p99());
       measurements.atMost("a reader is live again, worst", "ms", waits.worst(), 5_000.0);

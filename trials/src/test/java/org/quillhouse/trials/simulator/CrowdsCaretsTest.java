@@ -101,7 +101,7 @@ class CrowdsCaretsTest {
     var withCarets = packets.values().stream().filter(it -> it.contains(Reply.Presences.class));
     Map<Boolean, Long> byKeys =
         withCarets.collect(partitioningBy(it -> it.contains(Reply.Edits.class), counting()));
-    assertThat(byKeys.get(true)).isGreaterThan(5 * byKeys.get(false));
+    assertThat(byKeys.get(true)).isGreaterThan(5 * byKeys.getOrDefault(false, 0L));
     assertThat(cluster.millisUntil(this::doAllSeeEachOther)).isLessThan(5_000);
   }
 
