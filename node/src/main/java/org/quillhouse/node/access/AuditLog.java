@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ import org.quillhouse.node.net.Chores;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Names;
+import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.env.OpenRecorder;
 import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.sync.node.feature.WriteQuota;
@@ -92,8 +94,11 @@ public final class AuditLog implements OpenRecorder {
     unsaved = new UnsavedAudit(new AuditFile(data), writer, MAX_ENTRIES);
   }
 
-  public void start() {
-    core.chores().start("saving the audit", Duration.ZERO, this::saveAllThatWait);
+  /// @param isAnyNodeStarting is asked on the core's thread. Each save would have such a node load
+  ///   a story, so they wait for it, until the round's end at most.
+  public void start(BooleanSupplier isAnyNodeStarting) {
+    core.chores()
+        .start("saving the audit", Duration.ZERO, () -> saveAllThatWait(isAnyNodeStarting));
   }
 
   /// There may be no next start, so it tries to save the waiting entries, for up to `patience`.
@@ -203,7 +208,8 @@ public final class AuditLog implements OpenRecorder {
         Instant.ofEpochMilli(clock.millis()), deed.user, deed.action, deed.detail);
   }
 
-  private Chores.Next saveAllThatWait() throws InterruptedException, ExecutionException {
+  private Chores.Next saveAllThatWait(BooleanSupplier isAnyNodeStarting)
+      throws InterruptedException, ExecutionException {
     List<String> due = List.copyOf(unsaved.stories());
     long beganNanos = System.nanoTime();
     var writes = new ArrayList<Future<?>>();
@@ -211,6 +217,10 @@ public final class AuditLog implements OpenRecorder {
       for (String story : due) {
         Duration turn = ROUND.multipliedBy(writes.size()).dividedBy(due.size());
         Thread.sleep(turn.minusNanos(System.nanoTime() - beganNanos));
+        while (System.nanoTime() - beganNanos < ROUND.toNanos()
+            && succeeds(() -> core.ask(isAnyNodeStarting::getAsBoolean))) {
+          Thread.sleep(NodeContext.TICK_MILLIS);
+        }
         writes.add(writers.submit(() -> saveWaiting(story)));
       }
     }

@@ -54,6 +54,10 @@ public sealed interface ClusterReply extends Reply.ToNode {
     }
   }
 
+  /// Whether this node is catching up after its start, and should be left alone with that. If so,
+  /// this comes ahead of [Greeted], and again when that time is over.
+  record HeadStart(boolean isOn) implements ClusterReply {}
+
   /// Answers a [ClusterRequest.CountAudience]: so many laptops have the story open on this node.
   ///
   /// @param onAllNodes the same for the whole cluster, or 0 if that is not known

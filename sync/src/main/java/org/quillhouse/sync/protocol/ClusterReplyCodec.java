@@ -13,6 +13,7 @@ import org.quillhouse.sync.protocol.ClusterReply.Clocks;
 import org.quillhouse.sync.protocol.ClusterReply.Covered;
 import org.quillhouse.sync.protocol.ClusterReply.Fullness;
 import org.quillhouse.sync.protocol.ClusterReply.Greeted;
+import org.quillhouse.sync.protocol.ClusterReply.HeadStart;
 import org.quillhouse.sync.protocol.ClusterReply.Heartbeat;
 import org.quillhouse.sync.protocol.ClusterReply.Holds;
 import org.quillhouse.sync.protocol.ClusterReply.Listing;
@@ -48,6 +49,7 @@ final class ClusterReplyCodec {
   private static final int NOTED = 44;
   private static final int COVERED = 45;
   private static final int LOAD = 50;
+  private static final int HEAD_START = 46;
   private static final int NEWS = 60;
   private static final int RANGE = 70;
 
@@ -91,6 +93,10 @@ final class ClusterReplyCodec {
         out.writeBoolean(hasRoom);
       }
       case Fullness(int eighths) -> begin(out, FULLNESS, eighths);
+      case HeadStart(boolean isOn) -> {
+        out.writeByte(HEAD_START);
+        out.writeBoolean(isOn);
+      }
       case Moved(var placements) -> {
         out.writeByte(MOVED);
         writeList(out, placements, ValueCodecs::writePlacement);
@@ -162,6 +168,7 @@ final class ClusterReplyCodec {
       case NEWS -> new News(in.readVarint(), ValueCodecs.readClocks(in));
       case LOAD -> new Load(in.readInt(), in.readInt(), in.readBoolean());
       case FULLNESS -> new Fullness(in.readInt());
+      case HEAD_START -> new HeadStart(in.readBoolean());
       case STARTED -> new Started(in.readString(), in.readVarint());
       case SUMMARIES -> new Summaries(readList(in, ClusterReplyCodec::readSummary));
       case LISTING ->

@@ -170,6 +170,8 @@ class BlackoutCostTest {
     reboot(homes.subList(0, 2));
     cluster.observe(
         (caller, _) -> caller.equals(guest.member.name()) ? new ReportCounter() : new Counter());
+    cluster.pass(JointStart.LONGEST_MILLIS - 500);
+    assertThat(reports).as("during their head start").isZero();
 
     cluster.pass(5_000);
 

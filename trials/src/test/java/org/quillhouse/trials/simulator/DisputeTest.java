@@ -163,7 +163,7 @@ class DisputeTest {
     offer(d, "guilty");
     scene.cut(a, d);
     scene.mend(a, c);
-    scene.pass(300);
+    scene.passUntil(() -> !hasSteps(a) && !hasSteps(c));
     assertThat(List.of(a, b, c)).noneMatch(this::hasSteps);
 
     scene.restartWith(c, new DurableState());

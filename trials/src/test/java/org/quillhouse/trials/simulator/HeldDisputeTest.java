@@ -49,6 +49,9 @@ class HeldDisputeTest {
           // The empty disk hears its sources' reports and offers, but its download is held up.
           scene.c.host.clogBytes = 16 << 20;
           scene.restartWith(scene.c, new DurableState());
+          scene.passUntil(() -> scene.c.node().filter(it -> it.isReady()).isPresent());
+          // It would otherwise fetch the story as bytes.
+          nodeOf(scene.c).read(STORY, _ -> {});
           scene.pass(500);
           var atC = new Laptop(scene, scene.c);
           scene.pass(2_000);

@@ -43,12 +43,10 @@ class PageGapTest {
     pasteUntilSaved(scene, scene.a);
 
     scene.c.start();
-    for (int i = 0;
-        scene.c.node().filter(it -> it.meter(Meter.STORIES_LOADED) > 0).isEmpty();
-        i++) {
-      assertThat(i).as("steps until it loads the story").isLessThan(1_000);
-      scene.world.time.runFor(100);
-    }
+    stepUntilAny(scene, Meter.PEERS_REACHABLE);
+    // It would otherwise fetch the story as bytes.
+    nodeOf(scene.c).read(STORY, _ -> {});
+    stepUntilAny(scene, Meter.STORIES_LOADED);
     scene.pass(millisUntilItStandsStill);
     standStill(scene, scene.c);
     scene.pass(3_000);
@@ -77,6 +75,13 @@ class PageGapTest {
     scene.pass(3_000);
 
     assertThatItHasThePaste(scene, guest);
+  }
+
+  private static void stepUntilAny(ScriptedCluster scene, Meter meter) {
+    for (int i = 0; scene.c.node().filter(it -> it.meter(meter) > 0).isEmpty(); i++) {
+      assertThat(i).as("steps until it has %s", meter).isLessThan(1_000);
+      scene.world.time.runFor(100);
+    }
   }
 
   private static void standStill(ScriptedCluster scene, SimServer server) {

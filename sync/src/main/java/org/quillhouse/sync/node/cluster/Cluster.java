@@ -64,6 +64,7 @@ public final class Cluster {
   private final RevertDetector revertDetector;
   private final ClusterTime clusterTime;
   private final Witnesses witnesses;
+  private final HeadStart headStart;
 
   public Cluster(
       NodeContext context,
@@ -77,6 +78,7 @@ public final class Cluster {
     witnesses = new Witnesses(context, commit, this);
     peers = new Peers(context, commit, network, this);
     shards = new ShardTable(context, commit, placementStore, this);
+    headStart = new HeadStart(context, this);
     revertDetector = new RevertDetector(context, commit, shards::onMachineMayBeReverted);
   }
 
@@ -86,6 +88,10 @@ public final class Cluster {
 
   public ClusterTime clusterTime() {
     return clusterTime;
+  }
+
+  public HeadStart headStart() {
+    return headStart;
   }
 
   public Peers peers() {

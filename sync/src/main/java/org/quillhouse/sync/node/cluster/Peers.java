@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Network;
+import org.quillhouse.sync.node.env.JointStart;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Fact;
@@ -94,6 +95,21 @@ public final class Peers {
         && detector.isPrompt()
         && distanceMillis(name) == 0
         && !get(name).isBehind();
+  }
+
+  public List<Peer> answeringInThisRack() {
+    return peers.values().stream().filter(it -> it.isAnswering() && !isInAnotherRack(it)).toList();
+  }
+
+  public boolean hasAnyAHeadStart() {
+    return peers.values().stream().anyMatch(Peer::hasHeadStart);
+  }
+
+  /// Whether at least three in four of the peers that answer are past their [HeadStart].
+  boolean areMostPastTheirHeadStart() {
+    long past =
+        peers.values().stream().filter(it -> it.isAnswering() && !it.hasHeadStart()).count();
+    return past >= 2 && 4 * past >= 3 * reachable();
   }
 
   /// The other two nodes of this one's triple, which hear from it all the time.
@@ -223,11 +239,12 @@ public final class Peers {
     }
   }
 
-  /// Whether a peer is connected that started before this time, by its own clock.
-  public boolean hasAnyRunSince(long epochMillis) {
+  /// Whether no peer is connected that has run for longer than a [JointStart], by its own clock.
+  public boolean haveAllJustStarted() {
+    long sinceMillis = context.clock().epochMillis() - JointStart.LONGEST_MILLIS;
     return peers.values().stream()
-        .anyMatch(
-            it -> it.isConnected() && DiskHistory.startEpochMillis(it.incarnation()) < epochMillis);
+        .noneMatch(
+            it -> it.isConnected() && DiskHistory.startEpochMillis(it.incarnation()) < sinceMillis);
   }
 
   void urgeRounds() {

@@ -1,7 +1,5 @@
 package org.quillhouse.sync.node.env;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.quillhouse.sync.Clock;
 
@@ -20,10 +18,14 @@ public final class JointStart {
   /// this.
   private static final int HOLD_MILLIS = 2_500;
 
-  private final Queue<Runnable> held = new ArrayDeque<>(0);
+  /// Or for up to this, if all that the node needs has answered and it is only slow.
+  private static final int LONGEST_HOLD_MILLIS = 5_000;
+
+  private boolean isRestart;
   private boolean isHolding;
   private final Clock clock;
   private final long startedMillis;
+  private long putOffUntilMillis = Long.MIN_VALUE;
   private long untilMillis = Long.MIN_VALUE;
 
   JointStart(Clock clock) {
@@ -38,29 +40,23 @@ public final class JointStart {
     }
   }
 
-  /// Runs `opening` now, or once this node has stopped holding its laptops' opens back.
-  public void whenNotHeld(Runnable opening) {
-    if (isHolding) {
-      held.add(opening);
-    } else {
-      opening.run();
-    }
+  /// The node's disk shows that it has run before.
+  public void onRestart() {
+    isRestart = true;
   }
 
-  /// @param isRejoining whether the node is catching up with homes that answer, and all its peers
-  ///   have just started too
-  /// @param hasMetAnotherRack whether one of those is in another rack
-  public void tick(BooleanSupplier isRejoining, BooleanSupplier hasMetAnotherRack) {
-    isHolding = clock.nowMillis() - startedMillis < HOLD_MILLIS && isRejoining.getAsBoolean();
-    if (isHolding && !held.isEmpty() && hasMetAnotherRack.getAsBoolean()) {
-      // The stories that would show it are not loaded yet.
-      onTwoHomesCatchingUp();
-    }
-    while (!isHolding && !held.isEmpty()) {
-      held.remove().run();
-    }
+  /// Both are true only if all the node's peers have just started too.
+  ///
+  /// @param isRejoining whether the node is catching up, and some fellow home answers
+  /// @param isOnlySlow whether it is catching up like most others, and both do
+  public void tick(BooleanSupplier isRejoining, BooleanSupplier isOnlySlow) {
+    long ageMillis = clock.nowMillis() - startedMillis;
+    isHolding =
+        (ageMillis < HOLD_MILLIS && isRejoining.getAsBoolean())
+            || (ageMillis < LONGEST_HOLD_MILLIS && isOnlySlow.getAsBoolean());
   }
 
+  /// Whether laptops' opens must wait.
   public boolean isHolding() {
     return isHolding;
   }
@@ -72,6 +68,21 @@ public final class JointStart {
   /// Whether one was seen, and the node's code is still cold from it.
   public boolean isRecent() {
     return wasSeen() && clock.nowMillis() - startedMillis < LONGEST_MILLIS;
+  }
+
+  /// Whether it is holding or recent, and is not the cluster's first start.
+  public boolean isAfterABlackout() {
+    return isRestart && (isHolding || isRecent());
+  }
+
+  /// The node's `HeadStart` has ended.
+  public void onHeadStartOver() {
+    putOffUntilMillis = clock.nowMillis() + AFTERWARDS_MILLIS;
+  }
+
+  /// Whether the subscriptions that other nodes have put off for this one may be coming now.
+  public boolean expectsPutOffOpens() {
+    return clock.nowMillis() < putOffUntilMillis;
   }
 
   public boolean isUnderWay() {

@@ -42,6 +42,9 @@ public interface HomeListener {
   /// Whether anyone but another home has the story open here.
   boolean hasLaptopsOrGuests();
 
+  /// Whether `node` has the story open here.
+  boolean isFollowedBy(String node);
+
   /// Other nodes' needs are left out, or two homes would keep telling each other of theirs.
   Demand demandHere();
 

@@ -65,6 +65,10 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   private final int slot;
 
   private State state = State.CLOSED;
+
+  /// The peer is connected, but the subscription waits for the end of its `HeadStart`.
+  private boolean isPutOff;
+
   private int subscriptionId;
   private long openedAtMillis;
   private boolean inSync;
@@ -156,6 +160,27 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
 
   @Override
   public void onConnected() {
+    isPutOff = peer.hasHeadStart() && upstreams.canDoWithout(this);
+    if (isPutOff) {
+      story.requestTicks();
+    } else {
+      subscribe();
+    }
+  }
+
+  @Override
+  public void onHeadStartOver() {
+    subscribeIfPutOff();
+  }
+
+  void subscribeIfPutOff() {
+    if (isPutOff) {
+      isPutOff = false;
+      subscribe();
+    }
+  }
+
+  private void subscribe() {
     subscriptionId = peer.newSubscriptionId();
     peer.subscribe(this);
     state = State.OPENING;
@@ -183,6 +208,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   @Override
   public void onLost() {
     forgetSubscription();
+    isPutOff = false;
     inSync = false;
     proof.forget();
     story.requestTicks();
@@ -484,7 +510,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     closeSubscription();
     forgetSubscription();
     download.onReopening();
-    onConnected();
+    subscribe();
   }
 
   private void closeSubscription() {

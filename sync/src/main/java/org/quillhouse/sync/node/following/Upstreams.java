@@ -126,8 +126,26 @@ public final class Upstreams {
   public void copyFrom(String peer, Consumer<Boolean> done) {
     open();
     Upstream source = upstreamTo(peer);
+    source.subscribeIfPutOff();
     sync.awaitRepair(source.proof(), probe(source), done);
     story.requestTicks();
+  }
+
+  /// Whether a home that is still starting may be left alone. This node's own catching up needs its
+  /// sources, and a home that has loaded the story needs to be offered what is unsaved here.
+  boolean canDoWithout(Upstream home) {
+    return home.isHome()
+        && (!story.isHome() || sync.isInSync())
+        && !listener.isFollowedBy(home.peer().name());
+  }
+
+  /// `node` has subscribed to the story here, so it has loaded it.
+  public void onFollowedBy(String node) {
+    for (Upstream upstream : upstreams) {
+      if (upstream.peer().name().equals(node)) {
+        upstream.subscribeIfPutOff();
+      }
+    }
   }
 
   /// How many have the story open on `home`, or nothing unless that is healthy.
@@ -354,7 +372,13 @@ public final class Upstreams {
     if (areTwoHomesCatchingUp()) {
       followed.jointStart().onTwoHomesCatchingUp();
       withoutQuorumSinceMillis = now;
-    } else if (homes + slowHomes < 2 && now - withoutQuorumSinceMillis >= ELSEWHERE_MILLIS) {
+      return false;
+    }
+    if (!followed.jointStart().isAfterABlackout()) {
+      // With a home down, one that is starting must catch up on this story ahead of its shard.
+      upstreams.forEach(Upstream::subscribeIfPutOff);
+    }
+    if (homes + slowHomes < 2 && now - withoutQuorumSinceMillis >= ELSEWHERE_MILLIS) {
       withoutQuorumSinceMillis = now;
       listener.onNoQuorum();
     }

@@ -167,6 +167,16 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     return role != Role.READER;
   }
 
+  /// Whether the laptop has the story open on another node.
+  public boolean standsBy() {
+    return role == Role.STANDBY;
+  }
+
+  /// How many steps of the story the laptop had.
+  public long stepsAtOpening() {
+    return stepsAtOpening;
+  }
+
   public Steering steering() {
     return steering;
   }

@@ -137,6 +137,12 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
       story.loaded().residency().use();
       story.withPresence(presenceTable -> presenceTable.sendAll(this));
     }
+    story.upstreams().onFollowedBy(caller());
+    if (context.jointStart().expectsPutOffOpens()
+        && !story.replica().received().covers(versionAtOpening())) {
+      // It was saved during this node's head start, and anti-entropy may be a second away.
+      story.loaded().residency().useFor(RELAY_MILLIS);
+    }
     story.saver().onSubscribed(this);
     tellDated(story);
     startCatchUp(story, null);
