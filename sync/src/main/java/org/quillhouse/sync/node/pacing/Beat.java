@@ -61,6 +61,10 @@ public final class Beat {
     isShedding = shedding;
   }
 
+  double editsASecond() {
+    return edits.perSecond();
+  }
+
   double offersASecond() {
     return offers.perSecond();
   }

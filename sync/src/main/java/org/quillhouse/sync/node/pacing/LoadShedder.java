@@ -14,6 +14,10 @@ import org.quillhouse.sync.protocol.Protocol;
 /// **A story's gap is in proportion to its laptops here**, so each story gets the same share of the
 /// node. The most crowded is slowed first, and the others only if that was not enough.
 ///
+/// **A gap cannot shorten a queue of other nodes' work.** While most of a node's edits are typed
+/// elsewhere, on nodes that have room and so will not slow down, its gap is at most four times the
+/// wait. That is about what the wait costs a key anyway.
+///
 /// A gap helps only if there are many offers to merge. With few, the wait has another cause, such
 /// as a crowded machine, and must be ten times as long to count. For the node's thread.
 public final class LoadShedder {
@@ -26,6 +30,8 @@ public final class LoadShedder {
 
   /// The gap grows at its full speed from so many times the target.
   private static final int FULL_SPEED_FROM = 4;
+
+  private static final int MOST_WAITS_BESIDE_OTHERS_WORK = 4;
 
   private static final int FIRST_GAP_MILLIS = 100;
   private static final int MAX_GAP_MILLIS = 1_500;
@@ -51,6 +57,7 @@ public final class LoadShedder {
   private long overloadedUntilMillis;
   private boolean isBusy;
   private boolean hasFewOffers = true;
+  private boolean isMostWorkBeyondReach;
   private long delayMillis;
   private double smoothedMillis;
   private long sampledAtMillis;
@@ -115,11 +122,16 @@ public final class LoadShedder {
       double doublings = speedAt(smoothedMillis / targetMillis) * elapsedMillis / DOUBLING_MILLIS;
       gapMillisPerLaptop =
           Math.min(gapMillisPerLaptop * StrictMath.pow(2, doublings), MAX_GAP_MILLIS);
-      gapMillisPerLaptop *= gapMillisPerLaptop * mostLaptops < GRAIN_MILLIS ? 0 : 1;
     } else if (wouldAGapHelp && stoodMillis >= STANDING_MILLIS) {
       gapMillisPerLaptop =
           (double) Math.clamp(standingMillis, FIRST_GAP_MILLIS, MAX_GAP_MILLIS) / mostLaptops;
     }
+    if (isMostWorkBeyondReach) {
+      gapMillisPerLaptop =
+          Math.min(
+              gapMillisPerLaptop, MOST_WAITS_BESIDE_OTHERS_WORK * smoothedMillis / mostLaptops);
+    }
+    gapMillisPerLaptop *= gapMillisPerLaptop * mostLaptops < GRAIN_MILLIS ? 0 : 1;
     if (stoodMillis >= BUSY_AFTER_MILLIS) {
       busyUntilMillis = nowMillis + BUSY_FOR_MILLIS;
     }
@@ -147,6 +159,11 @@ public final class LoadShedder {
     return times > 1
         ? Math.min(1, (times - 1) / (FULL_SPEED_FROM - 1))
         : -(1 - times) * (1 - times);
+  }
+
+  /// Whether most of the node's work comes from other nodes, and will go on coming.
+  void setMostWorkBeyondReach(boolean isBeyondReach) {
+    isMostWorkBeyondReach = isBeyondReach;
   }
 
   /// The node is busy, whether or not a queue stands.

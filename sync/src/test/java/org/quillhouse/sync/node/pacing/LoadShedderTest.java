@@ -125,6 +125,17 @@ class LoadShedderTest {
     assertThat(shedder.gapMillis(SMALL_STORY)).isGreaterThan(500);
   }
 
+  @Test
+  void aWaitThatOtherNodesWorkCausesCostsAKeyAtMostFourTimesThatWait() {
+    shedder.setMostWorkBeyondReach(true);
+
+    queueFor(10_000, 50);
+    assertThat(shedder.gapMillis(SMALL_STORY)).isBetween(100, 200);
+
+    queueFor(10_000, 1_000);
+    assertThat(shedder.gapMillis(SMALL_STORY)).isEqualTo(1_500);
+  }
+
   private void queueFor(int millis, int delayMillis) {
     for (int passed = 0; passed < millis; passed += 10) {
       nowMillis += 10;
