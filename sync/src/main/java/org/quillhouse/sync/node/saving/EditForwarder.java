@@ -22,6 +22,8 @@ final class EditForwarder {
   /// After a paste has had to wait, so long goes by before it is relayed. It is still on its way.
   private static final int DRAIN_MILLIS = 2_000;
 
+  private static final int STAND_IN_MILLIS = 30;
+
   private final StoryReplica replica;
   private final Upstreams upstreams;
   private final SavedNotices savedNotices;
@@ -76,13 +78,27 @@ final class EditForwarder {
 
   /// Relays what has stayed unsaved for too long, once. Says whether more may need it.
   boolean relayOverdue() {
+    return relayOlderThan(PledgeRound.OVERDUE_MILLIS);
+  }
+
+  /// The same, sooner, while this node stands in for one that may have reached no other home.
+  void relayWhatNoOtherHomeHas() {
+    long beforeMillis = context.clock().nowMillis() - STAND_IN_MILLIS - context.slackMillis();
+    for (AuthorProgress progress : replica.unsettled()) {
+      if (progress.ballot().withTwoVotes() <= progress.saved()
+          && progress.next().arrivedMillis() < beforeMillis) {
+        relayOlderThan(STAND_IN_MILLIS);
+        return;
+      }
+    }
+  }
+
+  private boolean relayOlderThan(int millis) {
     if (context.clock().nowMillis() < congestedUntilMillis) {
       return true;
     }
     long from = relayedBeforeMillis;
-    long to =
-        Math.max(
-            from, context.clock().nowMillis() - PledgeRound.OVERDUE_MILLIS - context.slackMillis());
+    long to = Math.max(from, context.clock().nowMillis() - millis - context.slackMillis());
     relayedBeforeMillis = to;
     ToLongFunction<AuthorProgress.Unsaved> since =
         entry -> entry.arrivedMillis() + entry.graceMillis();

@@ -197,6 +197,12 @@ public final class StorySaver {
     replica.unsettled().forEach(pledgeRound::markAwaited);
   }
 
+  /// The same for a standby, whose laptops' own node may be losing what it forwards.
+  public void standIn() {
+    hurry();
+    forwarder.relayWhatNoOtherHomeHas();
+  }
+
   /// Tells the passive homes what is saved now, and not at the next sweep.
   public void tellSaved() {
     savedNotices.send();
