@@ -374,7 +374,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     }
   }
 
-  boolean hasVoted(Vote vote) {
+  public boolean hasVoted(Vote vote) {
     return writeQuorum.hasVoted(slot, vote.author(), vote.count());
   }
 

@@ -226,8 +226,12 @@ public final class Upstreams {
     upstreams.forEach(upstream -> upstream.relay(edits));
   }
 
-  public void askToPledge(List<Vote> votes) {
-    upstreams.forEach(upstream -> upstream.askToPledge(votes, NO_STEPS));
+  public void askToPledge(List<Vote> votes, Predicate<Upstream> whom) {
+    for (Upstream upstream : upstreams) {
+      if (whom.test(upstream)) {
+        upstream.askToPledge(votes, NO_STEPS);
+      }
+    }
   }
 
   public void askToQuarantine(Author author) {

@@ -1,6 +1,7 @@
 package org.quillhouse.sync.node.pacing;
 
-/// How long a node waits for a third vote before it asks the homes for pledges (R5).
+/// How long a node waits for a third vote before it asks the homes for pledges (R5), unless that
+/// vote is a [LateHome]'s.
 ///
 /// Asking early shortens a save that one slow home holds up, but costs each home a message and a
 /// write. So the wait is a multiple of the time that two votes usually take, which grows with the
@@ -20,6 +21,11 @@ public final class ThirdVoteTimeout {
 
   public long millis() {
     return Math.clamp(Math.round(multiple * twoVotes.usualMillis()), LEAST_MILLIS, MOST_MILLIS);
+  }
+
+  /// How long two votes usually take.
+  public long usualMillis() {
+    return Math.clamp(Math.round(twoVotes.usualMillis()), LEAST_MILLIS, MOST_MILLIS);
   }
 
   public void onTwoVotes(long nowMillis, long tookMillis) {

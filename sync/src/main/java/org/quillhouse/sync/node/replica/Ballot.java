@@ -41,6 +41,12 @@ public final class Ballot {
     return counts[CONFIRMED + slot];
   }
 
+  /// The slot of a home that has confirmed the fewest steps.
+  public int lastSlot() {
+    int last = confirmedBy(0) <= confirmedBy(1) ? 0 : 1;
+    return confirmedBy(last) <= confirmedBy(2) ? last : 2;
+  }
+
   /// When this node last asked for pledges because the steps were overdue.
   public long askedMillis() {
     return askedMillis;

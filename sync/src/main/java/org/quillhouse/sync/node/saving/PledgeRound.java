@@ -2,6 +2,7 @@ package org.quillhouse.sync.node.saving;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.EditLists;
@@ -13,7 +14,9 @@ import org.quillhouse.sync.node.following.FollowedStory;
 import org.quillhouse.sync.node.following.Upstream;
 import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.pacing.LateHome;
 import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.Ballot;
 import org.quillhouse.sync.node.replica.MeasuredParts;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.protocol.Vote;
@@ -148,18 +151,30 @@ final class PledgeRound {
   private void awaitThirdVote(AuthorProgress progress, int count, long nowMillis, boolean isTimed) {
     boolean mayCome =
         upstreams.healthyHomes() == Placement.HOMES && !senders.hasLateKeys(progress.author.user());
+    Ballot ballot = progress.ballot();
+    int slot = ballot.lastSlot();
+    LateHome third = waits.home(story.shard().placement().homes().get(slot).name());
+    ThirdVoteWaits.Asking asking = waits.whenToAsk(third, mayCome);
     waits.add(
-        new ThirdVoteWaits.Wait(this, progress, progress.ballot(), count, nowMillis, isTimed),
-        mayCome);
+        new ThirdVoteWaits.Wait(
+            this, progress, ballot, count, slot, third, asking, nowMillis, isTimed));
   }
 
   void ask(List<Vote> votes) {
+    ask(votes, _ -> true);
+  }
+
+  void askTheVoters(List<Vote> votes) {
+    ask(votes, home -> votes.stream().anyMatch(home::hasVoted));
+  }
+
+  private void ask(List<Vote> votes, Predicate<Upstream> whom) {
     if (story.isDropped()) {
       return;
     }
     context.meters().count(Meter.PLEDGE_ROUNDS_TOTAL);
     pledge(votes);
-    upstreams.askToPledge(votes);
+    upstreams.askToPledge(votes, whom);
   }
 
   /// A home that has not voted for these steps may have others, and then needs to be given them.
