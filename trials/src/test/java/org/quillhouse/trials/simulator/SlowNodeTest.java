@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.pacing.CrowdNodes;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
 import org.quillhouse.sync.node.pacing.ServingShare;
 import org.quillhouse.sync.protocol.ClusterReply.Load;
@@ -77,6 +78,32 @@ class SlowNodeTest {
     type(3);
 
     assertThat(slow.node.meter(Meter.FLUSHES_TOTAL)).isGreaterThan(flushes + 10);
+  }
+
+  @Test
+  void aHomeThatItsLaptopsHaveLeftStillSendsTheCrowdsKeysInBatches() {
+    stallMillisByLaptops = _ -> STALL_MILLIS;
+    type(25);
+    long before = slow.node.meter(Meter.DELIVERIES_TOTAL);
+
+    for (int key = 0; key < 500; key++) {
+      stories.get(key % 25 * 10).insert(0, "k");
+      cluster.pass(2);
+    }
+
+    long others = CrowdNodes.LEAST_NODES - 1;
+    assertThat(slow.node.meter(Meter.DELIVERIES_TOTAL) - before).isLessThan(200 * others);
+  }
+
+  @Test
+  void laptopsLeaveANodeWhoseStallsAreLong() {
+    for (int i = 0; i < 60; i++) {
+      slow.process().pause();
+      cluster.time.after(350 * EventQueue.MILLI, slow.process()::resume);
+      cluster.pass(500);
+    }
+
+    assertThat(onSlow(laptops)).isZero();
   }
 
   @Test

@@ -94,6 +94,7 @@ public final class Peers {
     return detector != null
         && detector.isPrompt()
         && distanceMillis(name) == 0
+        && !get(name).hasHeadStart()
         && !get(name).isBehind();
   }
 

@@ -11,16 +11,19 @@ import org.quillhouse.sync.protocol.ClusterReply.Load;
 /// times that of the median other node, and from six times it loses two. When half of the nodes
 /// have no room, none is slow.
 ///
-/// **It regains one for each three seconds with room**: with at most twice that lag, no overload,
-/// and some of its thread's time to spare. A node may have room only because its laptops have left.
-/// So if it has to fall again, the next rise takes a minute, and each later one half as long as the
-/// last. For the node's thread.
+/// **It regains one for each three seconds in which it is not slow.** That may be only because its
+/// laptops have left. So if it has to fall again, the next rise takes 15 s more for each such
+/// relapse, up to a minute, and each later one half as long as the last.
+///
+/// A node *has room* with at most twice that lag, no overload, and some of its thread's time to
+/// spare. For the node's thread.
 public final class ServingShare {
   private static final int SLOW_FROM_TIMES = 3;
   private static final int ROOM_UNTIL_TIMES = 2;
   private static final int ROOM_UNTIL_MILLIS = 100;
   private static final int ROOM_UNTIL_BUSY_PERCENT = 85;
   private static final int LEAST_RISE_SECONDS = 3;
+  private static final int RELAPSE_SECONDS = 15;
   private static final int MOST_RISE_SECONDS = 60;
 
   /// By then the other nodes have said so, if they became slow at the same time.
@@ -32,9 +35,11 @@ public final class ServingShare {
   private final RecentRate workMillis = new RecentRate(2_000);
   private Load load = Load.WELL;
   private int slowSeconds;
-  private int roomSeconds;
+  private int wellSeconds;
   private int riseSeconds = LEAST_RISE_SECONDS;
-  private int secondsSinceRise = MOST_RISE_SECONDS;
+  private long steadySeconds;
+  private long relapses;
+  private boolean hasRisen;
 
   ServingShare(Clock clock, LoadShedder loadShedder) {
     this.loadShedder = loadShedder;
@@ -73,20 +78,21 @@ public final class ServingShare {
             && !loadShedder.isOverloaded()
             && workMillis.perSecond() / 10 < ROOM_UNTIL_BUSY_PERCENT;
     int sixteenths = load.sixteenths();
-    roomSeconds = hasRoom ? roomSeconds + 1 : 0;
-    secondsSinceRise = Math.min(secondsSinceRise + 1, MOST_RISE_SECONDS);
+    wellSeconds += slowSeconds == 0 && lagMillis <= ROOM_UNTIL_MILLIS && !load.isWhole() ? 1 : 0;
+    relapses = ++steadySeconds > 2 * MOST_RISE_SECONDS && load.isWhole() ? 0 : relapses;
     if (isSlow) {
-      if (secondsSinceRise < MOST_RISE_SECONDS) {
-        riseSeconds = MOST_RISE_SECONDS;
-      } else if (load.isWhole()) {
-        riseSeconds = LEAST_RISE_SECONDS;
-      }
+      relapses += hasRisen && steadySeconds <= MOST_RISE_SECONDS ? 1 : 0;
+      riseSeconds = Math.clamp(relapses * RELAPSE_SECONDS, LEAST_RISE_SECONDS, MOST_RISE_SECONDS);
+      hasRisen = false;
+      wellSeconds = 0;
+      steadySeconds = 0;
       sixteenths = Math.max(0, sixteenths - (lagMillis > 2 * slowFromMillis ? 2 : 1));
-    } else if (roomSeconds >= riseSeconds && !load.isWhole()) {
-      sixteenths++;
-      roomSeconds = 0;
-      secondsSinceRise = 0;
+    } else if (wellSeconds >= riseSeconds) {
       riseSeconds = Math.max(LEAST_RISE_SECONDS, riseSeconds / 2);
+      hasRisen = true;
+      wellSeconds = 0;
+      steadySeconds = 0;
+      sixteenths++;
     }
     load = new Load(lagMillis, sixteenths, hasRoom);
   }

@@ -13,6 +13,7 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.Meters;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.env.NodeSettings;
 import org.quillhouse.sync.node.env.SharedReplies;
 import org.quillhouse.sync.node.memory.Demand;
 import org.quillhouse.sync.node.memory.LoadedStory;
@@ -60,6 +61,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
 
   private final SharedReplies replies;
   private final Clock clock;
+  private long flushedAtMillis = Long.MIN_VALUE / 2;
   private boolean nodesHaveIt;
   private long batchedAtMillis = Long.MIN_VALUE / 2;
 
@@ -261,6 +263,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   /// gives way.
   public void onFlush(int slot, int periodMillis) {
     batchedAtMillis = clock.nowMillis();
+    flushedAtMillis = batchedAtMillis;
     if (!mayLead() || slot < story.shard().slot()) {
       meters.count(Meter.FLUSHES_TOTAL);
       timer.onFlush(periodMillis);
@@ -269,7 +272,17 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
 
   @Override
   public int count() {
-    return Math.max(toNodes.readers(), toLaptops.readers());
+    int readers = Math.max(toNodes.readers(), toLaptops.readers());
+    // A slow home that its laptops have left still batches a crowd's keys for the other nodes.
+    return isFollowingACrowd() ? Math.max(readers, NodeSettings.LARGE_AUDIENCE) : readers;
+  }
+
+  private boolean isFollowingACrowd() {
+    return !share.load().isWhole() && story.isHome() && wasFlushedLately();
+  }
+
+  private boolean wasFlushedLately() {
+    return clock.nowMillis() - flushedAtMillis < LATELY_MILLIS;
   }
 
   /// Until they are counted, a large audience is taken to be spread evenly over its nodes.

@@ -267,6 +267,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       become(State.AWAITING_QUORUM);
       story.audience().add(this);
       tellHomes();
+      steering.onOpened(story);
       cancelWait = story.reads().whenCurrent(() -> check.admit(() -> onReadQuorum(story)));
     }
   }

@@ -10,6 +10,7 @@ import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.node.access.AccessRecord;
@@ -202,7 +203,9 @@ public final class ServedStory {
     NodeLoads loads = peers.loads();
     Load own = loads.of(context.name());
     if (!ServingShare.includes(own, loaded.id())) {
-      return own.hasRoom() ? Optional.empty() : bestHome();
+      // The homes' reports reach a slow node late, so it does not wait for them.
+      return bestHome(this::laptopsIfAnswering)
+          .filter(home -> !own.hasRoom() && 2L * loads.of(home).lagMillis() < own.lagMillis());
     }
     return loaded.isHome()
         ? bestHome().filter(home -> loads.wasSlowLately(home) && loads.of(home).hasRoom())
@@ -210,15 +213,25 @@ public final class ServedStory {
   }
 
   private Optional<String> bestHome() {
+    return bestHome(home ->
+        home.equals(context.name()) && sync.isInSync()
+            ? OptionalInt.of(audience.laptops().size())
+            : peers.mayRedirectTo(home) ? upstreams.laptopsOn(home) : OptionalInt.empty());
+  }
+
+  private OptionalInt laptopsIfAnswering(String home) {
+    return peers.mayRedirectTo(home)
+        ? OptionalInt.of(upstreams.laptopsOn(home).orElse(0))
+        : OptionalInt.empty();
+  }
+
+  private Optional<String> bestHome(Function<String, OptionalInt> laptopsOn) {
     return HomeAffinity.bestHome(
         loaded.id(),
         context.name(),
         loaded.shard().placement().names(),
         peers.loads()::of,
-        home ->
-            home.equals(context.name()) && sync.isInSync()
-                ? OptionalInt.of(audience.laptops().size())
-                : peers.mayRedirectTo(home) ? upstreams.laptopsOn(home) : OptionalInt.empty());
+        laptopsOn);
   }
 
   /// Where a laptop of `user` that has the story open here should keep its standby, nearest first.

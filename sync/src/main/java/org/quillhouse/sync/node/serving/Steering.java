@@ -47,6 +47,13 @@ public final class Steering {
     offeredAtMillis = now();
   }
 
+  /// A slow node passes a newcomer on at once, since the wait for its story may be long here.
+  void onOpened(ServedStory story) {
+    if (!story.peers().loads().of(context.name()).isWhole()) {
+      story.homeAfterSlowness().ifPresent(home -> laptop.send(new Reply.Nearer(laptop.id(), home)));
+    }
+  }
+
   void onLive() {
     // At a random moment, so that laptops that failed over together do not all move again together.
     long waitMillis =
