@@ -1,39 +1,40 @@
-import { expect } from "vitest";
-import { htmlOf } from "../../src/laptop";
-import { choose, keptFormatting } from "../../src/page/formatting/kept-formatting";
-import { ON } from "../../src/text";
+import { expect, test } from "vitest";
 import { knownBug } from "../known-bug";
 import { merged, Reviewer } from "./support/reviewer";
-import { Screen } from "./support/screen";
+
+function cardsAfterChangesTo(text: string): number {
+  const first = new Reviewer("first").rewrite(`[|${text}]`);
+  const ana = new Reviewer("ana").receive(first).rewrite("[Er|Sie]");
+  const ben = new Reviewer("ben").receive(first).rewrite("[Bonn|Köln]");
+  return merged(ana, ben).cards().length;
+}
+
+test("two changes to a sentence with a stop in an ordinal have a card", () => {
+  expect(cardsAfterChangesTo("Er starb am 3. Oktober in Bonn.")).toBe(1);
+});
 
 for (const [stop, text] of [
-  ["an ordinal", "Er starb am 3. Oktober in Bonn."],
   ["a quotation", "Er sagte “Nein. Nie” und ging nach Bonn."],
+  ["an abbreviation that the page does not know", "Er traf Oberstlt. Weiß in Bonn."],
 ] as const)
   knownBug(`two changes to a sentence with a stop in ${stop} have a card`, /their cards/, () => {
-    const first = new Reviewer("first").rewrite(`[|${text}]`);
-    const ana = new Reviewer("ana").receive(first).rewrite("[Er|Sie]");
-    const ben = new Reviewer("ben").receive(first).rewrite("[Bonn|Köln]");
-
-    expect(merged(ana, ben).cards().length, "their cards").toBe(1);
+    expect(cardsAfterChangesTo(text), "their cards").toBe(1);
   });
 
 knownBug(
-  "bold words at a paragraph's end leave plain those that a colleague types there at once",
-  /his words/,
+  "one check closes a long sentence that a colleague has partly checked",
+  /still open/,
   () => {
-    const [ana, ben] = [new Screen("ana", keptFormatting), new Screen("ben", keptFormatting)];
-    const type = (screen: Screen, key: string) =>
-      screen.dispatch({ ...screen.state.replaceSelection(key), userEvent: "input.type" });
-    type(ana, "Toll:");
-    ben.receive(ana);
-    ben.dispatch({ selection: { anchor: 5 } });
-    ana.dispatch({ effects: choose.of({ bold: ON }) });
+    const first = new Reviewer("first").rewrite(`[|Begin ${"and so on ".repeat(300)}end.]`);
+    const writers = [1506, 1306, 1806, 2306, 2406].map((at, index) => {
+      const writer = new Reviewer(`w${index}`).receive(first);
+      writer.splice(at, 0, "x ");
+      return writer;
+    });
+    const eva = new Reviewer("eva").receive(...writers.slice(0, 4)).check(true);
 
-    type(ana, "A");
-    type(ben, "B");
+    const eli = new Reviewer("eli").receive(eva, ...writers).check(true);
 
-    ben.receive(ana);
-    expect(htmlOf(ben.story.formatted()), "his words").toBe("<p>Toll:<strong>A</strong>B</p>");
+    expect(eli.cards().length, "the cards that are still open").toBe(0);
   },
 );

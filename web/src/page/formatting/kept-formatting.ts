@@ -135,6 +135,14 @@ function restylesByJoining({ formatting }: Story, transaction: Transaction): boo
 /** Makes the marks for each of the user's patches and edits, and lets them be undone. */
 export function keptFormatting(story: Story): Extension {
   const mark = (each: Patch) => story.hasRoomForMark && story.mark(restyleOf(each));
+  // A mark grows as far as the character after it. Words that a colleague types in the same gap at the same moment
+  // come after that one if it is ours, and those that anybody adds later come before it.
+  const markUpToTombstone = (each: Patch) => {
+    if (!story.hasRoomForMark) return;
+    story.insert(each.to, " ");
+    mark(each);
+    story.delete(each.to, each.to + 1);
+  };
   // Their extent depends on the marks that they are about to cover, so it is found once.
   const found = new WeakMap<Transaction, Patch[]>();
   const patchesOf = (transaction: Transaction) => {
@@ -167,13 +175,18 @@ export function keptFormatting(story: Story): Extension {
         after() {
           const { changes, newDoc } = transaction;
           if (!plan) return;
+          let typedTo = -1;
           changes.iterChangedRanges((_from, _to, from, to) => {
             if (from < to) plan.deletion.firstTyped ??= story.caretAt(from + 1).left;
+            typedTo = from < to ? to : -1;
           });
           for (const wish of wishes) {
             const actual = spansIn(story.formatting, newDoc, wish);
             for (const layer of wish.layers)
-              differences(newDoc, wish, layer, actual, wish.spans).forEach(mark);
+              for (const each of differences(newDoc, wish, layer, actual, wish.spans))
+                (each.to === typedTo && (layer === "bold" || layer === "italic")
+                  ? markUpToTombstone
+                  : mark)(each);
           }
         },
       };

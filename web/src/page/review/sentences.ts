@@ -33,6 +33,10 @@ const ABBREVIATIONS = new Set(
   gen lt col maj capt cmdr adm sgt cpl pvt brig det insp supt msgr fr
   jan feb aug sep sept oct nov dec mt ft ave blvd rd inc corp co ltd pty pte bros dept univ assn
   vs etc approx est cf vol pp bzw ca nr
+  abs bspw ehem evtl ggf hr hl inkl mio mrd okt dez sog str usw vgl zzgl dipl ing mag
+  mgr av bd env janv févr juil déc srta dra ud uds lic avda gral pág núm dña exmo exma eng
+  sig dott avv geom dhr mevr drs ir blz bijv kl jf ul tzw np tys mln mld gén doç
+  ул тов гр проф акад руб тыс млн млрд св пр κκ
   ala ariz calif colo conn fla ga kan ky md mich minn mont neb nev okla tenn va vt wis wyo`.split(
     /\s+/,
   ),
@@ -41,6 +45,9 @@ const ABBREVIATIONS = new Set(
 const CAPITALISED = /(?:^|\P{L})(?:Ark|Del|Ill|Ind|La|Mass|Miss|Mo|Ore|Pa|Tex|Wash)$/u;
 /** These are also words that end sentences, so they are abbreviations only before a figure. */
 const BEFORE_FIGURES = new Set(["no", "nos", "art", "fig", "mar", "apr", "jun", "jul"]);
+/** An ordinal has a stop in German and many other languages. After one of these a short figure is seldom anything else. */
+const ORDINAL =
+  /(?:^|\P{L})(?:[aiz]u?m|vom|beim|zur|ins|de[rnms]|die|das|[sk]?ein(?:e[mnrs]?)?|ihr(?:e[mnrs]?)?|ab|bis|seit|und|dne|dňa|od|dana)\s(?:\d{1,3}|[IVX]{1,5})$/iu;
 /** The rule looks no further back than this from a stop. */
 export const LOOK_BEHIND = 16;
 
@@ -146,5 +153,6 @@ function followsAbbreviation(text: string, at: number, next: string): boolean {
   const word = /[\p{L}\p{M}\p{N}.'’]*$/u.exec(before)?.[0].toLowerCase() ?? "";
   // An initial, or the last letters of "U.S." or "Ph.D.".
   if (/^\p{L}$|\p{L}\.\p{L}{1,2}$/u.test(word) || CAPITALISED.test(before)) return true;
+  if (ORDINAL.test(before)) return true;
   return ABBREVIATIONS.has(word) || (BEFORE_FIGURES.has(word) && /\d/.test(next));
 }
