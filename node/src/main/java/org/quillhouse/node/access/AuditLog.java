@@ -51,6 +51,9 @@ public final class AuditLog implements OpenRecorder {
   /// An entry waits for the next round, and then for its turn in that.
   private static final Duration ROUND = Duration.ofSeconds(14);
 
+  /// The part of a round in which it waits for a node that starts. The rest is for making that up.
+  private static final Duration MAY_YIELD = Duration.ofSeconds(11);
+
   private static final int WRITERS = 16;
 
   /// An entry that this node's disk has not taken by then is saved on the story's homes instead.
@@ -95,7 +98,7 @@ public final class AuditLog implements OpenRecorder {
   }
 
   /// @param isAnyNodeStarting is asked on the core's thread. Each save would have such a node load
-  ///   a story, so they wait for it, until the round's end at most.
+  ///   a story, so they wait for it.
   public void start(BooleanSupplier isAnyNodeStarting) {
     core.chores()
         .start("saving the audit", Duration.ZERO, () -> saveAllThatWait(isAnyNodeStarting));
@@ -217,7 +220,7 @@ public final class AuditLog implements OpenRecorder {
       for (String story : due) {
         Duration turn = ROUND.multipliedBy(writes.size()).dividedBy(due.size());
         Thread.sleep(turn.minusNanos(System.nanoTime() - beganNanos));
-        while (System.nanoTime() - beganNanos < ROUND.toNanos()
+        while (System.nanoTime() - beganNanos < MAY_YIELD.toNanos()
             && succeeds(() -> core.ask(isAnyNodeStarting::getAsBoolean))) {
           Thread.sleep(NodeContext.TICK_MILLIS);
         }

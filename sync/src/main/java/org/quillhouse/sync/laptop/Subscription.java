@@ -434,7 +434,12 @@ final class Subscription implements NodeConnection.Stream {
           localStory.settle();
         }
       }
-      case Reply.Nearer(_, String node) -> connection.onNearer(node);
+      case Reply.Nearer(_, String node) -> {
+        if (!connection.onNearer(node) && !caughtUp) {
+          // The node may be waiting for this laptop to leave.
+          connection.send(new Request.More(number));
+        }
+      }
       case Reply.Presences(_, var presences) -> localStory.onPresences(presences);
       case ReplicationReply.Report _,
           ReplicationReply.Votes _,

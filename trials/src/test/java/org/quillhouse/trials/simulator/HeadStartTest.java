@@ -83,14 +83,19 @@ class HeadStartTest {
   }
 
   @Test
-  void aLaptopThatCannotMoveIsServedByItsGuestAllTheSame() {
+  void aGuestDoesNotWaitForALaptopThatCannotMove() {
     OpenStory story = cluster.laptop("ana", guestsOf(LONG).getFirst(), true).open(LONG);
     story.insert(0, "word ".repeat(12_000));
     cluster.pass(15_000);
 
     blackOut(List.of(story));
 
-    assertThat(cluster.millisUntil(() -> story.unsaved() == 0)).isLessThan(3_000);
+    Server guest = guestsOf(LONG).getFirst();
+    cluster.millisUntil(() -> guest.node.meter(Meter.LAPTOPS) > 0);
+
+    assertThat(cluster.millisUntil(() -> guest.node.meter(Meter.STORIES_LOADED) > 0))
+        .isLessThan(500);
+    assertThat(cluster.millisUntil(() -> story.unsaved() == 0)).isLessThan(2_000);
   }
 
   @Test
@@ -126,6 +131,32 @@ class HeadStartTest {
     cluster.millisUntil(() -> isInSync(back));
 
     assertThat(laptop.links).hasSize(2).startsWith(back.member.name());
+  }
+
+  @Test
+  void aLaptopIsNotPassedToAndFroBetweenAGuestAndAHomeThatLags() {
+    OpenStory story = cluster.laptop("ben", homesOf(LONG).getLast(), true).open(LONG);
+    Server guest =
+        guestsOf(LONG).stream()
+            .filter(it -> it.member.rack().equals(homesOf(LONG).getFirst().member.rack()))
+            .findFirst()
+            .orElseThrow();
+    Laptop laptop = cluster.laptop("ana", guest, false);
+    story.insert(0, "word ".repeat(12_000));
+    OpenStory copy = laptop.open(LONG);
+    cluster.pass(15_000);
+    laptop.machine.offline();
+    blackOut(List.of(story));
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    cluster.diskMillis = 400;
+    Server lagging = reboot(homesOf(LONG).getFirst());
+    cluster.millisUntil(() -> lagging.node.meter(Meter.PEERS_REACHABLE) == 8);
+    laptop.links.clear();
+
+    laptop.machine.online();
+    cluster.millisUntil(copy::isLive);
+
+    assertThat(laptop.links).containsExactly(guest.member.name());
   }
 
   private void blackOut(List<OpenStory> stories) {

@@ -107,7 +107,7 @@ public final class Peers {
   }
 
   /// Whether at least three in four of the peers that answer are past their [HeadStart].
-  boolean areMostPastTheirHeadStart() {
+  public boolean areMostPastTheirHeadStart() {
     long past =
         peers.values().stream().filter(it -> it.isAnswering() && !it.hasHeadStart()).count();
     return past >= 2 && 4 * past >= 3 * reachable();

@@ -121,6 +121,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   private LostSteps lostSteps = LostSteps.NONE;
   private long stepsAtOpening;
   private boolean hasOffered;
+  private boolean isStaying;
   private boolean awaitsTurn;
   private boolean hasReadOnWatch;
 
@@ -170,6 +171,11 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   /// Whether the laptop has the story open on another node.
   public boolean standsBy() {
     return role == Role.STANDBY;
+  }
+
+  /// Whether the laptop has answered advice to move, before its story was loaded, that it will not.
+  public boolean isStaying() {
+    return isStaying;
   }
 
   /// How many steps of the story the laptop had.
@@ -434,6 +440,10 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   @Override
   public void onRequest(Request.OnSubscription request, int bytes) {
     if (access != null && access.takeIfOfLostList(request)) {
+      return;
+    }
+    if (request instanceof Request.More && role == Role.READER && state() == State.NEW) {
+      isStaying = true;
       return;
     }
     if (request instanceof Request.Offer) {

@@ -25,7 +25,8 @@ import org.quillhouse.sync.protocol.Reply;
 /// - A standby's story is loaded last, since nobody needs it unless another node fails.
 ///
 /// A laptop doubts every rack after a blackout, but for the one that has welcomed it. So it is
-/// referred to a node of this rack. One that stays is served here. For the node's thread.
+/// referred to a node of this rack. One that says that it stays is served here, and its long story
+/// is loaded at once. For the node's thread.
 final class EarlyOpens {
   /// From here a story takes a guest longer to download than several laptops take to move.
   private static final long LONG_STORY_STEPS = 50_000;
@@ -124,7 +125,9 @@ final class EarlyOpens {
         laptop.send(new Reply.Nearer(laptop.id(), better.get().name()));
       }
     }
-    if (now < open.leavesByMillis || (jointStart.isHolding() && !(isLong && shard.isHome()))) {
+    boolean mayLeave = now < open.leavesByMillis && !laptop.isStaying();
+    boolean goesAhead = isLong && (shard.isHome() || laptop.isStaying());
+    if (mayLeave || (jointStart.isHolding() && !goesAhead)) {
       opens.add(open);
     } else {
       open.load.run();
@@ -137,8 +140,10 @@ final class EarlyOpens {
         || referredByStory.getOrDefault(story, 0) >= MOST_REFERRED_OF_A_STORY) {
       return Optional.empty();
     }
+    // A home that lags would only refer the laptop again.
+    boolean areMostAhead = cluster.peers().areMostPastTheirHeadStart();
     return cluster.peers().answeringInThisRack().stream()
-        .filter(it -> shard.slotOf(it.name()) >= 0)
+        .filter(it -> shard.slotOf(it.name()) >= 0 && !(areMostAhead && it.hasHeadStart()))
         .findFirst();
   }
 
