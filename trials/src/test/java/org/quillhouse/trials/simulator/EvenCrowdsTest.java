@@ -21,7 +21,7 @@ class EvenCrowdsTest {
   private static final int LAPTOPS = Integer.getInteger("crowd.laptops", 300);
 
   private final UncheckedCluster cluster =
-      new UncheckedCluster(NODES, 512 << 20, 1, Shards.DEFAULT);
+      new UncheckedCluster(NODES, 512 << 20, Long.getLong("seed", 1), Shards.DEFAULT);
   private final List<Laptop> laptops = new ArrayList<>();
   private final List<OpenStory> typists = new ArrayList<>();
   private int opensByNodes;

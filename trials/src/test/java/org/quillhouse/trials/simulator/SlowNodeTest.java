@@ -15,9 +15,13 @@ import org.quillhouse.sync.node.pacing.CrowdNodes;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
 import org.quillhouse.sync.node.pacing.ServingShare;
 import org.quillhouse.sync.protocol.ClusterReply.Load;
+import org.quillhouse.sync.protocol.ReplicationReply;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 import org.quillhouse.trials.simulator.world.EventQueue;
+import org.quillhouse.trials.simulator.world.SimSocket;
 
 /// Twelve nodes serve a crowd of 270, and 180 reporters in stories of two. The crowd's first home
 /// is slow: it stands still for a part of each 130 ms, which may depend on how many laptops it has.
@@ -104,6 +108,29 @@ class SlowNodeTest {
     }
 
     assertThat(onSlow(laptops)).isZero();
+  }
+
+  @Test
+  void aSlowHomeIsSentNoKeysThatItWouldRefuseAsStale() {
+    stallMillisByLaptops = _ -> STALL_MILLIS;
+    type(8);
+    var refusals = new ArrayList<Reply>();
+    cluster.observe((_, _) ->
+        new SimSocket.Observer() {
+          @Override
+          public void onRequest(byte[] message) {}
+
+          @Override
+          public void onReply(byte[] message) {
+            if (ReplyCodec.decode(message) instanceof ReplicationReply.Stale stale) {
+              refusals.add(stale);
+            }
+          }
+        });
+
+    type(8);
+
+    assertThat(refusals).isEmpty();
   }
 
   @Test
