@@ -1,5 +1,6 @@
 package org.quillhouse.trials.bench.harness;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +24,10 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 public final class AnswerCheck {
   private static final String USER = "auditor-";
   private static final int AT_ONCE = 48;
+
+  /// A node loads only so many stories at once for one user.
+  private static final int AUDITORS = 8;
+
   private static final long TIMEOUT_SECONDS = 60;
 
   /// A story as it ought to be everywhere.
@@ -59,16 +64,18 @@ public final class AnswerCheck {
 
   public void checkLaptops() {
     testbed.say("checking the copies of %,d stories".formatted(savedSteps.size()));
-    Laptop auditor =
-        testbed
-            .start(
-                USER + testbed.barrier().index(),
-                testbed.barrier().index(),
-                new LaptopListener() {})
-            .join();
-    BoundedWaits.inParallel(savedSteps.keySet(), AT_ONCE, id -> fetch(auditor, id))
+    int first = AUDITORS * testbed.barrier().index();
+    List<Laptop> auditors =
+        BoundedWaits.forEach(
+            IntStream.range(first, first + AUDITORS).boxed().toList(),
+            AUDITORS,
+            number -> testbed.start(USER + number, number, new LaptopListener() {}));
+    BoundedWaits.inParallel(
+            savedSteps.keySet(),
+            AT_ONCE,
+            id -> fetch(auditors.get(Math.floorMod(id.hashCode(), AUDITORS)), id))
         .forEach(expected -> expectedByStory.put(expected.id(), expected));
-    auditor.stop().join();
+    auditors.forEach(auditor -> auditor.stop().join());
     BoundedWaits.inParallel(copies, AT_ONCE, this::check);
   }
 
