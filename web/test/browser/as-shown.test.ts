@@ -26,6 +26,21 @@ async function typeAt(tab: Tab, end: "Home" | "End", words: string): Promise<voi
   await tab.type(words);
 }
 
+test.each(["It cost twelve Mio.", "Twelve left the U.S.", "Sie sind twelve und 14."])(
+  "a correction asks about a sentence that was added after %s",
+  async (take) => {
+    const ana = await editorWith(take);
+    await sendBy(ana, "New take…");
+    await typeAt(ana, "End", " The driver was drunk.");
+
+    await ana.button("Correct").click();
+
+    await ana.page.getByText("This is more than went out.").waitFor();
+    await ana.page.getByLabel("Without its new sentences").check();
+    expect(await shownWords(ana)).toEqual([take]);
+  },
+);
+
 test("a correction asks about sentences that were added to its take's paragraph, and can leave them out", async () => {
   const ana = await editorWith("At least twelve are dead.");
   await sendBy(ana, "New take…");

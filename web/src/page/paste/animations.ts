@@ -14,10 +14,14 @@ const KEYWORDS = Object.entries({
   direction: /^(normal|reverse|alternate|alternate-reverse)$/,
   "iteration-count": /^(infinite|[\d.]+)$/,
 });
-const EASING = /^(ease.*|linear|step-.*|auto)$/;
+const EASING = /^(ease(-in)?(-out)?|linear|step-(start|end)|auto)$/;
+
+/** One that a variable names. It is taken to show its words. */
+export const UNKNOWN_ANIMATION = "?";
 
 /** Takes the shorthand `animation` apart. */
 export function animationParts(value: string): [string, string][] {
+  if (value.includes("var(")) return [["animation-name", UNKNOWN_ANIMATION]];
   const all = value
     .replace(/[\w-]+\([^()]*\)/g, "")
     .split(",")
@@ -49,9 +53,11 @@ export function framesAtRest(values: Values, known: ReadonlyMap<string, Keyframe
     if (!frames) return [];
     const [fill, direction, delay] = [part("fill-mode"), part("direction"), seconds(part("delay"))];
     const start = direction.endsWith("reverse") ? 100 : 0;
-    if (part("play-state") === "paused" || delay + seconds(part("duration")) > LONGEST_SECONDS)
+    const isEndless = part("iteration-count") === "infinite" || !/^(auto|)$/.test(part("timeline"));
+    const isSlow = delay + seconds(part("duration")) > LONGEST_SECONDS;
+    if (part("play-state") === "paused" || (isSlow && !isEndless))
       return ((delay <= 0 || /backwards|both/.test(fill)) && frames.get(start)) || [];
-    if (part("iteration-count") === "infinite") {
+    if (isEndless) {
       // It shows its words if any of its frames does.
       const all = [frames.get(0) ?? new Map(), frames.get(100) ?? new Map(), ...frames.values()];
       const shows = (frame: Values) => {

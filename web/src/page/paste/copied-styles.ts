@@ -1,4 +1,4 @@
-import { animationParts, framesAtRest, type Keyframes } from "./animations";
+import { animationParts, framesAtRest, type Keyframes, UNKNOWN_ANIMATION } from "./animations";
 
 const OTHER_NAMES: Record<string, string> = {
   "text-decoration": "text-decoration-line",
@@ -6,6 +6,8 @@ const OTHER_NAMES: Record<string, string> = {
   "font-variant": "font-variant-position",
   "list-style": "list-style-type",
   "-webkit-background-clip": "background-clip",
+  "-webkit-animation": "animation",
+  "-webkit-text-stroke": "-webkit-text-stroke-width",
   "-webkit-transform": "transform",
 };
 /** A name, and a value that may have semicolons in its strings and brackets. */
@@ -64,6 +66,7 @@ export class CopiedStyles {
   /** Blink leaves an animation's frames out of a copy, so only its other parts say how it ends. */
   mayFadeIn(element: Element): boolean {
     const part = (name: string) => this.get(element, `animation-${name}`);
+    if (part("name") === UNKNOWN_ANIMATION) return true;
     return (
       this.#keyframes.size === 0 &&
       !/^(none)?$/.test(part("name")) &&
@@ -82,7 +85,7 @@ export class CopiedStyles {
     return value.replace(VARIABLE, (_, variable: string, otherwise = "") => {
       for (let at = element; at; at = at.parentElement) {
         const set = this.#valuesOf(at).get(variable);
-        if (set) return set;
+        if (set !== undefined) return set;
       }
       return otherwise;
     });
@@ -204,7 +207,7 @@ function partsOf(name: string, value: string): [string, string][] {
   }
   if (/^overflow-[xy]$/.test(name)) return value === "visible" ? [] : [["overflow", value]];
   const font = name === "font" && FONT.exec(value);
-  if (!font) return value === "" ? [] : [[name, value]];
+  if (!font) return value === "" && !name.startsWith("--") ? [] : [[name, value]];
   const [before, [, size = "", family = ""]] = [value.slice(0, font.index), font];
   return Object.entries({
     "font-size": size,

@@ -6,7 +6,7 @@ const SMALLEST = 0.07;
 
 /**
  * Whether an element's transforms shrink it away, turn it edge on, or move it out of sight. The node's
- * `Transforms` has the same rules.
+ * `Transforms` has the same rules. Where that depends on the layout an import is refused, and a paste keeps the words.
  *
  * @param isClipped whether the element around it cuts off what overflows
  */
@@ -17,19 +17,17 @@ export function transformsConceal(
   const turned = /^[xy] (.*)/.exec(style("rotate"))?.[1] ?? "";
   const all = `${style("transform")} scale(${style("scale")}) translate(${style("translate")}) rotatex(${turned})`;
   const isTiny = (factor: string) => Math.abs(pixels(factor, 1)) <= SMALLEST;
-  const share = (distance: string) => (distance.endsWith("%") ? pixels(distance, 1) : 0);
+  const isAtLeftEdge = style("position") === "fixed" && pixels(style("left")) === 0;
   const isAway = (distance = "") => {
     const far = distance.endsWith("%") ? 0 : pixels(distance);
-    return (
-      (isClipped ? -Math.abs(far) : far) <= OFF_THE_SCREEN_PIXELS ||
-      (isClipped && Math.abs(share(distance)) >= 1)
-    );
+    return (isClipped ? -Math.abs(far) : far) <= OFF_THE_SCREEN_PIXELS;
   };
   return [...all.matchAll(/([a-z3]+)\(([^()]+)\)/g)].some(([, name = "", list = ""]) => {
     const given = list.trim().split(/[ ,]+/);
     const [x = "", y = ""] = given;
     if (/^scale(x|y|3d|)$/.test(name)) return isTiny(x) || isTiny(y);
-    if (/^translate(x|3d|)$/.test(name)) return isAway(x) || isAway(y) || share(x) <= -1;
+    if (/^translate(x|3d|)$/.test(name))
+      return isAway(x) || isAway(y) || (isAtLeftEdge && x.endsWith("%") && pixels(x, 1) <= -1);
     if (name === "translatey") return isAway(x);
     if (/^rotate[xy]$/.test(name)) {
       const unit = x.endsWith("turn") ? 2 * Math.PI : x.endsWith("deg") ? Math.PI / 180 : 1;

@@ -11,6 +11,8 @@ const MARGIN_NOTE =
   ".msocomtxt, .MsoCommentText:has(a.msocomoff), div:has(> p:first-child > a[href*='#cmnt_ref']:first-child)";
 const NOTES_MARK = /#(_msocom_|cmnt)\d+$/;
 const CLIPS_ALL = /^(rect\(([01](px)?[, ]*){4}\)|inset\((50|100)%\)|circle\(0(px)?\))$/;
+/** Larger letters can be read through a blur. */
+const LARGE_PIXELS = 32;
 const FAINTEST = 0.02;
 const FILTERS_AWAY = /opacity\(0%?\)|blur\(([4-9]|[1-9]\d+)(\.\d+)?px\)/;
 const CUTS_OFF = /hidden|clip|auto|scroll/;
@@ -64,7 +66,14 @@ export function inkOf(element: Element, outer: Ink, hasSize: boolean, styles: Co
     ? ""
     : colourOf(style("background-color") || attribute("bgcolor"));
   const fill = colourOf(style("-webkit-text-fill-color").replace(/^(currentcolor|initial)$/, ""));
-  const colour = fill || (own === "currentcolor" ? outer.colour : own || outer.colour);
+  // An outline shows the words whatever fills them.
+  const isOutlined = style("-webkit-text-stroke-width")
+    .split(" ")
+    .some((it) => pixels(it) > 0);
+  const colour =
+    (isOutlined && "outlined") ||
+    fill ||
+    (own === "currentcolor" ? outer.colour : own || outer.colour);
   const plain = /^(initial|)$/.test(behind)
     ? outer.background
     : over(behind === "currentcolor" ? colour : behind, outer.background);
@@ -102,7 +111,7 @@ function conceals(
   const isSized = hasSize || isOutOfFlow || /left|right/.test(style("float"));
   return (
     pixels(style("opacity"), 1) <= FAINTEST ||
-    FILTERS_AWAY.test(style("filter")) ||
+    (FILTERS_AWAY.test(style("filter")) && !(pixels(style("font-size")) > LARGE_PIXELS)) ||
     (isMoved && isAtMost(OFF_THE_SCREEN_PIXELS, "left", "top")) ||
     (isOutOfFlow && CLIPS_ALL.test(style("clip"))) ||
     CLIPS_ALL.test(style("clip-path")) ||

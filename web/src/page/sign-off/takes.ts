@@ -1,7 +1,7 @@
 import { parseId, type Story } from "../../laptop";
 import { type AnchoredRange, locate, placeOf } from "../anchored-range";
 import { formsOf } from "../comments/copied-words";
-import { sentencesOf } from "../review/sentences";
+import { possibleSentencesOf, sentencesOf } from "../review/sentences";
 import { findExcerpt, type Range } from "./excerpt";
 import type { ItemHistory } from "./sign-off-history";
 import type { Excerpt } from "./sign-offs";
@@ -87,18 +87,18 @@ export function spentBy(
   { from, to, sent }: Omit<PlacedTake, "number" | "item">,
 ): Range {
   const own = sent.find((it) => it.from >= from && it.to <= to) ?? { from, to };
-  const partsSentences = (at: number, space: number) =>
-    /\s/.test(text.charAt(space)) && isBetweenSentences(text, at);
+  const partsSentences = (at: number, space: number, split: typeof sentencesOf) =>
+    /\s/.test(text.charAt(space)) && isBetweenSentences(text, at, split);
   return {
-    from: partsSentences(own.from, own.from - 1) ? own.from : from,
-    to: partsSentences(own.to, own.to) ? own.to : to,
+    from: partsSentences(own.from, own.from - 1, sentencesOf) ? own.from : from,
+    to: partsSentences(own.to, own.to, possibleSentencesOf) ? own.to : to,
   };
 }
 
-/** The stop of "Mrs." or "U.S." ends no sentence. */
-function isBetweenSentences(text: string, at: number): boolean {
+/** A new "Mrs." before a take belongs to it, but a take that went out ending in "U.S." ended there. */
+function isBetweenSentences(text: string, at: number, split: typeof sentencesOf): boolean {
   const start = Math.max(0, at - SENTENCE_CONTEXT);
-  return !sentencesOf(text.slice(start, at + SENTENCE_CONTEXT)).some(
+  return !split(text.slice(start, at + SENTENCE_CONTEXT)).some(
     ({ from, to }) => start + from < at && at < start + to,
   );
 }

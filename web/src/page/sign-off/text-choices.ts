@@ -1,6 +1,6 @@
 import type { Story } from "../../laptop";
 import { count } from "../format";
-import { sentencesOf } from "../review/sentences";
+import { possibleSentencesOf, sentencesOf } from "../review/sentences";
 import { findExcerpt, looksDeliberate, type Range } from "./excerpt";
 import type { SentWords } from "./sent-words";
 import { HEADLINE_ALONE } from "./sign-off-history";
@@ -62,7 +62,9 @@ export function textChoices(
     (sentText === undefined
       ? codePoints(text.slice(part.from, part.to)) >
         (earlier?.words?.to ?? 0) - (earlier?.words?.from ?? 0)
-      : sentencesOf(text.slice(part.from, part.to)).length > sentencesOf(sentText).length);
+      : [sentencesOf, possibleSentencesOf].some(
+          (split) => split(text.slice(part.from, part.to)).length > split(sentText).length,
+        ));
   const choice = (label: string, { from, to }: Range): Choice => {
     const isWithin = from === to || (part && !hasGrown && from >= part.from && to <= part.to);
     const isPart = to > from && (situation.wantsTake || to - from < text.length);

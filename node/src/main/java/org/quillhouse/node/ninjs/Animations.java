@@ -2,12 +2,15 @@ package org.quillhouse.node.ninjs;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.quillhouse.node.http.HttpProblem;
 
 /// What a page's animations leave an element with, once its reader has waited for them. One that
 /// never ends shows its words if any of its frames does.
@@ -17,13 +20,19 @@ final class Animations {
 
   private static final int MAX_AT_ONCE = 16;
   private static final Pattern TIME = Pattern.compile("-?[\\d.]++m?s");
-  private static final Pattern EASING = Pattern.compile("ease.*|linear|step-.*|[a-z-]++\\(.*");
+  private static final Pattern EASING =
+      Pattern.compile("ease(-in)?(-out)?|linear|step-(start|end)|auto|[a-z-]++\\(.*");
   private static final List<String> PARTS =
       List.of(
           "name", "duration", "delay", "iteration-count", "direction", "fill-mode", "play-state");
 
   /// By their names, and then by how far through each frame is, from 0 to 1.
   private final Map<String, Map<Double, Map<String, String>>> frames = new HashMap<>();
+
+  private final Map<String, String> spellings = new HashMap<>();
+
+  /// Names that several animations have, but for their case.
+  private final Set<String> ambiguous = new HashSet<>();
 
   private final ReadingCost cost;
 
@@ -33,6 +42,12 @@ final class Animations {
 
   /// Takes the shorthand `animation` apart.
   static void takeApart(String value, Map<String, String> into) {
+    if (value.contains("var(")) {
+      // It is taken apart once its variables are known.
+      into.put("animation-name", "");
+      into.put("animation", value);
+      return;
+    }
     Map<String, List<String>> lists = new LinkedHashMap<>();
     for (String animation : CssSyntax.split(value, ",")) {
       Map<String, String> parts = new HashMap<>();
@@ -63,7 +78,11 @@ final class Animations {
   }
 
   /// @param body that of the rule `@keyframes name`
-  void read(String name, String body) {
+  void read(String written, String body) {
+    String name = written.toLowerCase(Locale.ROOT);
+    if (!spellings.computeIfAbsent(name, _ -> written).equals(written)) {
+      ambiguous.add(name);
+    }
     var all = new TreeMap<Double, Map<String, String>>();
     CssSyntax.forEachItem(
         body,
@@ -85,16 +104,27 @@ final class Animations {
   }
 
   /// The values with those of the element's animations in their place.
-  Map<String, String> atRest(Map<String, String> values) {
-    String names = values.get("animation-name");
-    if (names == null || frames.isEmpty()) {
+  Map<String, String> atRest(Map<String, String> values, ElementStyle outer) {
+    if (!values.containsKey("animation-name") || frames.isEmpty()) {
       return values;
     }
+    ElementStyle style = outer.inner(values);
     var rested = new HashMap<>(values);
-    for (int index = 0; index < Math.min(MAX_AT_ONCE, names.split(",", -1).length); index++) {
-      var own = frames.get(part(values, "name", index));
+    PARTS.forEach(it -> rested.put("animation-" + it, style.get("animation-" + it)));
+    if (style.get("animation-name").isEmpty()) {
+      takeApart(style.get("animation"), rested);
+    }
+    var given = Map.copyOf(rested);
+    int count = given.getOrDefault("animation-name", "").split(",", -1).length;
+    for (int index = 0; index < Math.min(MAX_AT_ONCE, count); index++) {
+      String name = part(given, "name", index).replace("\"", "").replace("'", "");
+      if (ambiguous.contains(name)) {
+        throw HttpProblem.badRequest(
+            "Two of the HTML's animations have names that differ only in case. Rename one.");
+      }
+      var own = frames.get(name);
       if (own != null) {
-        rested.putAll(frameAtRest(own, values, index));
+        rested.putAll(frameAtRest(own, given, index));
       }
     }
     return rested;
@@ -107,16 +137,22 @@ final class Animations {
     String count = part(values, "iteration-count", index);
     double delay = seconds(part(values, "delay", index));
     double start = direction.endsWith("reverse") ? 1 : 0;
-    if (part(values, "play-state", index).equals("paused")
-        || delay + seconds(part(values, "duration", index)) > LONGEST_SECONDS) {
-      boolean hasBegun = delay <= 0 || fill.equals("backwards") || fill.equals("both");
-      return hasBegun ? own.getOrDefault(start, Map.of()) : Map.of();
-    }
-    if (count.equals("infinite")) {
+    boolean isPaused = part(values, "play-state", index).equals("paused");
+    boolean followsScrolling = !part(values, "timeline", index).matches("auto|");
+    if (!isPaused && (followsScrolling || count.equals("infinite"))) {
       List<Map<String, String>> all = new ArrayList<>();
       List.of(0.0, 1.0).forEach(it -> all.add(own.getOrDefault(it, Map.of())));
       all.addAll(own.values());
-      return all.stream().filter(it -> shows(values, it)).findFirst().orElse(all.getFirst());
+      var frame =
+          new HashMap<>(
+              all.stream().filter(it -> shows(values, it)).findFirst().orElse(all.getFirst()));
+      // What moves for ever comes into sight.
+      frame.replace("transform", "none");
+      return frame;
+    }
+    if (isPaused || delay + seconds(part(values, "duration", index)) > LONGEST_SECONDS) {
+      boolean hasBegun = delay <= 0 || fill.equals("backwards") || fill.equals("both");
+      return hasBegun ? own.getOrDefault(start, Map.of()) : Map.of();
     }
     boolean turnsBack = direction.startsWith("alternate") && CssValues.pixels(count, 0) % 2 == 0;
     return fill.equals("forwards") || fill.equals("both")

@@ -23,6 +23,8 @@ final class Colours {
   private static final Pattern BARE_HEX = Pattern.compile("\\p{XDigit}{6}");
   private static final Pattern FUNCTION =
       Pattern.compile("(rgb|hsl|hwb|oklab|oklch)a?\\(([^()]*+)\\)");
+  private static final Pattern OF_OTHERS = Pattern.compile("(light-dark|color-mix)\\((.*)\\)");
+  private static final int MAX_NESTED = 8;
   private static final Pattern FIGURE =
       Pattern.compile("([-+]?(?:\\d++\\.?\\d*+|\\.\\d++))(%|deg|turn|)");
   private static final Pattern GRADIENT =
@@ -62,7 +64,7 @@ final class Colours {
               springgreen=00ff7f steelblue=4682b4 tan=d2b48c teal=008080 thistle=d8bfd8 tomato=ff6347
               turquoise=40e0d0 violet=ee82ee wheat=f5deb3 white=ffffff whitesmoke=f5f5f5 yellow=ffff00
               yellowgreen=9acd32 canvas=ffffff canvastext=000000 window=ffffff windowtext=000000
-              field=ffffff fieldtext=000000 linktext=0000ee mark=ffff00 marktext=000000 buttontext=000000
+              field=ffffff fieldtext=000000 mark=ffff00 marktext=000000 buttontext=000000
               """
                   .strip()
                   .split("\\s+", -1))
@@ -86,6 +88,10 @@ final class Colours {
     }
     if (!value.contains("(")) {
       return value.equals("none") ? TRANSPARENT : NAMED.getOrDefault(value, value);
+    }
+    Matcher choice = OF_OTHERS.matcher(value);
+    if (choice.matches() && value.chars().filter(it -> it == '(').count() <= MAX_NESTED) {
+      return ofOthers(choice.group(1), CssSyntax.split(choice.group(2), ",")).orElse(value);
     }
     Matcher function = FUNCTION.matcher(value);
     List<String> parts = function.matches() ? CssSyntax.split(function.group(2), " ,/") : List.of();
@@ -149,6 +155,26 @@ final class Colours {
       seen = stops.getFirst();
     }
     return Optional.of(seen);
+  }
+
+  /// Colours are mixed as in sRGB, which is near enough to tell whether words can be seen.
+  private static Optional<String> ofOthers(String function, List<String> parts) {
+    if (function.equals("light-dark") || parts.size() != 3) {
+      return parts.size() == 2 ? Optional.of(spelled(parts.getFirst())) : Optional.empty();
+    }
+    List<String> one = CssSyntax.split(parts.get(1), " ");
+    List<String> other = CssSyntax.split(parts.get(2), " ");
+    String first = spelled(one.getFirst());
+    String second = spelled(other.getFirst());
+    double share =
+        one.size() > 1 ? share(one.get(1)) : other.size() > 1 ? 1 - share(other.get(1)) : 0.5;
+    if (!isHex(first) || first.length() != WHITE.length()) {
+      return Optional.empty();
+    }
+    String part = of(level(first, 0), level(first, 1), level(first, 2), share);
+    return second.equals(TRANSPARENT)
+        ? Optional.of(part)
+        : Optional.of(second).filter(Colours::isHex).map(it -> over(part, it));
   }
 
   /// Red, green and blue, from 0 to 1.

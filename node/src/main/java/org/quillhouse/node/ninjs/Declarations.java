@@ -18,7 +18,7 @@ final class Declarations {
           display visibility content-visibility opacity filter color -webkit-text-fill-color \
           background-color background-image background-size background-clip rotate backface-visibility \
           animation-name animation-duration animation-delay animation-iteration-count \
-          animation-direction animation-fill-mode animation-play-state \
+          animation-timeline -webkit-text-stroke-width animation-direction animation-fill-mode animation-play-state \
           overflow width height max-width max-height clip clip-path text-indent position top \
           bottom left right float transform translate scale margin-left margin-right padding-left \
           padding-right padding-top padding-bottom vertical-align font-size font-family font-weight font-style \
@@ -33,6 +33,8 @@ final class Declarations {
           "text-decoration-line",
           "-webkit-background-clip",
           "background-clip",
+          "-webkit-text-stroke",
+          "-webkit-text-stroke-width",
           "-webkit-transform",
           "transform",
           "white-space-collapse",
@@ -97,7 +99,7 @@ final class Declarations {
       String value = declaration.substring(colon + 1, Math.min(end, colon + MAX_VALUE_LENGTH));
       boolean keepsStrings = name.startsWith("list-style");
       set(
-          OTHER_NAMES.getOrDefault(name, name),
+          OTHER_NAMES.getOrDefault(name, name).replace("-webkit-animation", "animation"),
           keepsStrings ? plain(value, VARIABLE_OR_STRING) : plain(value),
           isImportant ? important : normal);
     }

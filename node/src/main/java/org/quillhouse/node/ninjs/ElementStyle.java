@@ -15,6 +15,9 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
   private static final Pattern CLIPS_ALL =
       Pattern.compile("rect\\(([01](px)?[, ]*){4}\\)|inset\\((50|100)%\\)|circle\\(0(px)?\\)");
 
+  /// Larger letters can be read through a blur.
+  private static final int LARGE_PIXELS = 32;
+
   private static final double FAINTEST = 0.02;
   private static final Pattern FILTERS_AWAY =
       Pattern.compile(".*(opacity\\(0%?\\)|blur\\(([4-9]|[1-9]\\d++)(\\.\\d++)?px\\)).*");
@@ -45,8 +48,8 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
       String inside = value.substring(from + "var(".length(), end);
       int comma = CssSyntax.find(inside, 0, ",");
       String set = variable(inside.substring(0, comma).strip());
-      set = set.isEmpty() && comma < inside.length() ? inside.substring(comma + 1).strip() : set;
-      if (set.isEmpty()) {
+      set = set == null && comma < inside.length() ? inside.substring(comma + 1).strip() : set;
+      if (set == null) {
         // A variable that is not set spoils the whole value.
         return "";
       }
@@ -78,17 +81,26 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
     boolean isSized = hasSize || isOutOfFlow() || !get("float").isEmpty();
     boolean isMoved = isOutOfFlow() || get("position").equals("relative");
     return CssValues.pixels(get("opacity"), 1) <= FAINTEST
-        || is("filter", FILTERS_AWAY)
+        || (is("filter", FILTERS_AWAY) && !(pixels("font-size") > LARGE_PIXELS))
         || (isMoved && any(OFF_THE_SCREEN_PIXELS, "left", "top"))
         || (isOutOfFlow() && is("clip", CLIPS_ALL))
         || is("clip-path", CLIPS_ALL)
         || (isSized
             && (get("content-visibility").equals("hidden")
                 || any(OFF_THE_SCREEN_PIXELS, "text-indent", "margin-left")
-                || Transforms.conceal(this, outer != null && outer.is("overflow", CUTS_OFF))
+                || transformsConceal() == Applies.YES
                 || (is("overflow", CUTS_OFF)
                     && (any(1, "width", "max-width")
                         || (any(1, "height", "max-height") && !hasRoomAbove())))));
+  }
+
+  /// Whether that depends on where it lies.
+  boolean mayConceal(boolean hasSize) {
+    return !isEmpty() && (hasSize || isOutOfFlow()) && transformsConceal() == Applies.UNKNOWN;
+  }
+
+  private Applies transformsConceal() {
+    return Transforms.conceal(this, outer != null && outer.is("overflow", CUTS_OFF));
   }
 
   /// Whether it keeps the words on its two sides apart.
@@ -132,13 +144,13 @@ record ElementStyle(Map<String, String> values, @Nullable ElementStyle outer) {
     return at;
   }
 
-  private String variable(String name) {
+  private @Nullable String variable(String name) {
     for (ElementStyle style = this; style != null; style = style.outer) {
       String value = style.values.get(name);
       if (value != null) {
         return value.length() > Declarations.MAX_VALUE_LENGTH ? "unknown" : value;
       }
     }
-    return "";
+    return null;
   }
 }

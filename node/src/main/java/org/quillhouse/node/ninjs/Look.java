@@ -85,14 +85,21 @@ record Look(
       own = isLink && !style.values().containsKey("color") ? "linktext" : own;
       own = or(style.get("-webkit-text-fill-color").replace("currentcolor", ""), own);
       own = own.isEmpty() || own.equals("currentcolor") ? colour : Colours.spelled(own);
+      // An outline shows the words whatever fills them.
+      own = hasOutline(style.get("-webkit-text-stroke-width")) ? "outlined" : own;
       String behind =
           or(style.get("background-color"), Colours.inAttribute(lower(element.attr("bgcolor"))));
+      String pictures = style.get("background-image");
+      if (behind.contains("gradient(") || behind.contains("url(")) {
+        // A variable in the shorthand has turned out to be a picture.
+        pictures = behind;
+        behind = "";
+      }
       behind = behind.equals("currentcolor") ? own : behind;
       behind =
           behind.isEmpty() || behind.equals("initial")
               ? background
               : Colours.over(Colours.spelled(behind), background);
-      String pictures = style.get("background-image");
       if (element.hasAttr("background") || style.get("background-clip").contains("text")) {
         behind = "";
       } else if (!NO_PICTURE.contains(pictures)) {
@@ -143,6 +150,11 @@ record Look(
         spacesIn(name, style.get("white-space")),
         family.isEmpty() ? font : firstIn(family),
         or(style.get("list-style-type"), listStyleOf(element)));
+  }
+
+  private static boolean hasOutline(String stroke) {
+    return !stroke.isEmpty()
+        && CssSyntax.split(stroke, " ").stream().anyMatch(it -> CssValues.pixels(it, 16) > 0);
   }
 
   private static boolean strikesOut(String name) {

@@ -201,7 +201,7 @@ final class ShownPage {
     if (outer.depth > MAX_DEPTH) {
       throw HttpProblem.badRequest("The HTML has elements nested over 1,000 deep.");
     }
-    ElementStyle style = outer.style.inner(sheets.of(element, ""));
+    ElementStyle style = outer.style.inner(sheets.of(element, "", outer.style));
     if (isLeftOut(element, style)) {
       return;
     }
@@ -277,7 +277,7 @@ final class ShownPage {
           throw HttpProblem.badRequest(
               "A table has a column that is hidden by visibility: collapse. Take that column out.");
         }
-        element.children().forEach(it -> dropUnshown(it, style.inner(sheets.of(it, ""))));
+        element.children().forEach(it -> dropUnshown(it, style.inner(sheets.of(it, "", style))));
       }
       case "head" -> element.children().forEach(it -> dropUnshown(it, style));
       case "meta", "base", "rp", "style" -> {}
@@ -365,6 +365,12 @@ final class ShownPage {
             : box.display == Display.BLOCK || box.display == Display.ITEM;
     String direction =
         style.get("direction").isEmpty() ? element.attr("dir") : style.get("direction");
+    boolean isConcealed = outer.isConcealed || style.conceals(hasSize);
+    if (!isConcealed && box.look.isShown() && style.mayConceal(hasSize) && element.hasText()) {
+      throw HttpProblem.badRequest(
+          "A transform may move or turn words out of sight, and only a browser can tell. Take out "
+              + (style.get("transform").isEmpty() ? "translate" : style.get("transform")));
+    }
     return new Around(
         box.look,
         style,
@@ -374,7 +380,7 @@ final class ShownPage {
             || HtmlTags.RUNNING_TEXT.contains(element.normalName())
             || hasOwnText(element),
         display.contains("flex") || display.contains("grid"),
-        outer.isConcealed || style.conceals(hasSize),
+        isConcealed,
         direction.isEmpty() ? outer.isRightToLeft : direction.equalsIgnoreCase("rtl"),
         outer.depth + 1);
   }
@@ -390,8 +396,8 @@ final class ShownPage {
 
   /// Returns whether its `::before` is its marker.
   private boolean addItem(Box item, Around inside, HtmlList list) {
-    ElementStyle before = inside.style.inner(sheets.of(item.element, "before"));
-    ElementStyle marker = inside.style.inner(sheets.of(item.element, "marker"));
+    ElementStyle before = inside.style.inner(sheets.of(item.element, "before", inside.style));
+    ElementStyle marker = inside.style.inner(sheets.of(item.element, "marker", inside.style));
     Optional<String> drawn = GeneratedContent.listStyleOf(before, item.element, drop);
     String style =
         GeneratedContent.listStyleOf(marker, item.element, drop)
@@ -405,7 +411,7 @@ final class ShownPage {
   }
 
   private void addContent(Box box, String part, Around inside) {
-    Map<String, String> values = sheets.of(box.element, part);
+    Map<String, String> values = sheets.of(box.element, part, inside.style);
     if (values.isEmpty()) {
       return;
     }

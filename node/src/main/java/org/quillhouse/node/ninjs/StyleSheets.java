@@ -97,7 +97,7 @@ final class StyleSheets {
   /// The values that win. The caller must not change them.
   ///
   /// @param part as in [CssSelector]
-  Map<String, String> of(Element element, String part) {
+  Map<String, String> of(Element element, String part, ElementStyle outer) {
     String style = part.isEmpty() ? element.attr("style") : "";
     if (style.isEmpty() && !rules.containsKey(part)) {
       return Map.of();
@@ -108,12 +108,12 @@ final class StyleSheets {
       all.add(attributes.computeIfAbsent(style, this::declaredIn));
     }
     if (all.size() <= 1 && (all.isEmpty() || all.getFirst().important.isEmpty())) {
-      return all.isEmpty() ? Map.of() : animations.atRest(all.getFirst().normal);
+      return all.isEmpty() ? Map.of() : animations.atRest(all.getFirst().normal, outer);
     }
     var won = new HashMap<String, String>();
     all.forEach(it -> won.putAll(it.normal));
     all.forEach(it -> won.putAll(it.important));
-    Map<String, String> rested = animations.atRest(won);
+    Map<String, String> rested = animations.atRest(won, outer);
     // No animation changes what is important.
     all.forEach(it -> rested.putAll(it.important));
     return rested;
@@ -204,7 +204,7 @@ final class StyleSheets {
           } else if (body == null) {
             declared.add(head);
           } else if (head.startsWith("@")) {
-            readAtRule(lower(head), body, within);
+            readAtRule(head, body, within);
           } else if (!head.endsWith(",") && !head.startsWith(",")) {
             cost.before(head, BYTES_TO_SPLIT);
             CLASS.matcher(head).results().forEach(it -> classes.add(lower(it.group())));
@@ -255,10 +255,11 @@ final class StyleSheets {
     return outer.isEmpty() ? own : all;
   }
 
-  private void readAtRule(String head, String body, Within within) {
+  private void readAtRule(String written, String body, Within within) {
+    String head = lower(written);
     if (head.matches("(?s)@(-webkit-)?keyframes\\s.*")) {
       cost.before(body, BYTES_TO_SPLIT);
-      animations.read(head.substring(head.indexOf('s') + 1).strip(), body);
+      animations.read(written.replaceAll("^\\S++|[\"']", "").strip(), body);
       return;
     }
     Applies applies =

@@ -16,7 +16,7 @@ final class Transforms {
   private Transforms() {}
 
   /// @param isClipped whether the element around it cuts off what overflows
-  static boolean conceal(ElementStyle style, boolean isClipped) {
+  static Applies conceal(ElementStyle style, boolean isClipped) {
     String rotate = style.get("rotate");
     String all = style.get("transform");
     for (String property : AS_FUNCTIONS) {
@@ -28,28 +28,42 @@ final class Transforms {
       all += " rotatex(" + rotate.substring(2) + ")";
     }
     if (all.isEmpty()) {
-      return false;
+      return Applies.NO;
     }
     boolean hidesBack = style.get("backface-visibility").equals("hidden");
+    boolean isTurnedAround = style.outer() != null && !style.outer().get("transform").isEmpty();
+    boolean isAtLeftEdge = style.get("position").equals("fixed") && style.pixels("left") == 0;
+    Applies found = Applies.NO;
     for (Matcher function = FUNCTION.matcher(all); function.find(); ) {
       List<String> given = CssSyntax.split(function.group(2), " ,");
       String x = given.isEmpty() ? "" : given.getFirst();
       String y = given.size() > 1 ? given.get(1) : "";
-      boolean hides =
+      Applies hides =
           switch (function.group(1)) {
-            case "scale", "scalex", "scaley", "scale3d" -> isTiny(x) || isTiny(y);
-            case "rotatex", "rotatey" -> (hidesBack ? cosine(x) : Math.abs(cosine(x))) <= SMALLEST;
+            case "scale", "scalex", "scaley", "scale3d" -> Applies.of(isTiny(x) || isTiny(y));
+            case "rotatex", "rotatey" ->
+                Applies.of(Math.abs(cosine(x)) <= SMALLEST)
+                    .or(doubtIf(hidesBack && cosine(x) < 0, !isTurnedAround));
             case "translate", "translatex", "translate3d" ->
-                isAway(x, isClipped) || isAway(y, isClipped) || share(x) <= -1;
-            case "translatey" -> isAway(x, isClipped);
-            case "matrix" -> given.size() == 6 && flattens(given, isClipped);
-            default -> false;
+                Applies.of(isAway(x, isClipped) || isAway(y, isClipped))
+                    .or(doubtIf(share(x) <= -1, isAtLeftEdge))
+                    .or(doubtIf(isClipped && (leavesPlace(x) || leavesPlace(y)), false));
+            case "translatey" ->
+                Applies.of(isAway(x, isClipped)).or(doubtIf(isClipped && leavesPlace(x), false));
+            case "matrix" -> Applies.of(given.size() == 6 && flattens(given, isClipped));
+            default -> Applies.NO;
           };
-      if (hides) {
-        return true;
-      }
+      found = found.or(hides);
     }
-    return false;
+    return found;
+  }
+
+  private static Applies doubtIf(boolean mayHide, boolean isCertain) {
+    return Applies.of(mayHide).and(isCertain ? Applies.YES : Applies.UNKNOWN);
+  }
+
+  private static boolean leavesPlace(String distance) {
+    return Math.abs(share(distance)) >= 1;
   }
 
   private static boolean flattens(List<String> matrix, boolean isClipped) {
@@ -65,8 +79,7 @@ final class Transforms {
 
   private static boolean isAway(String distance, boolean isClipped) {
     double pixels = distance.endsWith("%") ? 0 : CssValues.pixels(distance, 16);
-    return (isClipped ? -Math.abs(pixels) : pixels) <= ElementStyle.OFF_THE_SCREEN_PIXELS
-        || (isClipped && Math.abs(share(distance)) >= 1);
+    return (isClipped ? -Math.abs(pixels) : pixels) <= ElementStyle.OFF_THE_SCREEN_PIXELS;
   }
 
   /// Of the element's own size.

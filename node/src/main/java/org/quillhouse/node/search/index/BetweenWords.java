@@ -104,10 +104,16 @@ final class BetweenWords extends TokenFilter {
     }
     sign -= at(sign) == '.' || Character.getType(at(sign)) == Character.CURRENCY_SYMBOL ? 1 : 0;
     int before = at(sign - 1);
-    return MINUS_SIGNS.indexOf(at(sign)) >= 0
-        && !(Character.isDigit(before) || before == '%')
-        && !(Character.isLowerCase(before) || Character.isUpperCase(before))
-        && Character.UnicodeBlock.of(before) != Character.UnicodeBlock.COMBINING_DIACRITICAL_MARKS;
+    // Chinese and Japanese leave no space before a minus sign either.
+    boolean isUnspaced = Character.isIdeographic(before) || ('ぁ' <= before && before <= 'ヿ');
+    return MINUS_SIGNS.indexOf(at(sign)) >= 0 && (isUnspaced || !endsWord(before));
+  }
+
+  static boolean endsWord(int character) {
+    return Character.isLetterOrDigit(character)
+        || character == '%'
+        || Character.getType(character) == Character.NON_SPACING_MARK
+        || Character.getType(character) == Character.COMBINING_SPACING_MARK;
   }
 
   /// Whether it begins with three digits that go on from a figure, as in "1 200".

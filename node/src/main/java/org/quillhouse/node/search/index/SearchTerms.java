@@ -185,6 +185,9 @@ final class SearchTerms {
       for (Word word : wordsIn(spelling, field)) {
         Optional<String> only =
             word.marked(StemFilter.NEGATIVE)
+                // In "歼-20" it may be a hyphen.
+                .filter(
+                    _ -> word.from < 2 || !BetweenWords.endsWord(spelling.charAt(word.from - 2)))
                 .or(() -> word.marked(StemFilter.GROUP).filter(_ -> !spelling.equals(typed)))
                 .or(() -> Optional.of(word.exact()).filter(_ -> isExact));
         phrase.add(
