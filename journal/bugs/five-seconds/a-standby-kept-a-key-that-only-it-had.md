@@ -10,4 +10,7 @@
 
 **Test.** `StandbyRelayTest` stages the three losses. The reader waited 450 ms without the fix. We traced the seed of 201 ms, which now takes 71, and not the other.
 
+**Its mirror image** took 212 ms after the next redrawing. The standby lacked two keys, so it held the typist's third. The third home had all three, but it was passive, and so passed nothing on.
+A node that stands in, and has votes for steps that it lacks, now probes the homes, which wakes a passive one. That seed takes 54 ms, and the second case of `StandbyRelayTest` went from 110 ms to 50.
+
 **A wrong guess.** We blamed the new rule for [a late home](../../decisions/a-late-home.md), which had left the lossy home unasked. That gave the rule its second request, and did not mend the test.

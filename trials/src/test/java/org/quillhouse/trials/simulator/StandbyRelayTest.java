@@ -9,30 +9,40 @@ import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.protocol.RequestCodec;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
+import org.quillhouse.trials.simulator.world.SimHost;
 import org.quillhouse.trials.simulator.world.SimNetwork;
 import org.quillhouse.trials.simulator.world.SimSocket;
 
 class StandbyRelayTest {
   private final UncheckedCluster cluster = new UncheckedCluster(3, 64 << 20);
   private final List<String> standbys = new ArrayList<>();
+  private final UncheckedCluster.Laptop reader;
+  private final OpenStory screen;
+  private final OpenStory typist;
+  private final Server own;
+  private final Server standby;
+  private final Server third;
+
+  StandbyRelayTest() {
+    noteStandbysOf("reader");
+    reader = cluster.laptop("reader", cluster.servers.getFirst(), false);
+    screen = reader.open("verdict");
+    cluster.pass(15_000);
+    own = named(reader.links.getLast());
+    standby = named(standbys.getLast());
+    third =
+        cluster.servers.stream().filter(it -> it != own && it != standby).findAny().orElseThrow();
+    // A home that only now began to follow the story would relay the key, and probe, anyway.
+    cluster.laptop("colleague", standby, true).open("verdict");
+    typist = cluster.laptop("typist", own, true).open("verdict");
+    typist.insert(0, "guilty");
+    cluster.pass(8_000);
+  }
 
   @Test
   void aKeyThatReachedOnlyTheReadersStandbyIsShownWithoutABreak() {
-    noteStandbysOf("reader");
-    UncheckedCluster.Laptop reader = cluster.laptop("reader", cluster.servers.getFirst(), false);
-    OpenStory screen = reader.open("verdict");
-    cluster.pass(15_000);
-    Server own = named(reader.links.getLast());
-    Server standby = named(standbys.getLast());
-    Server third =
-        cluster.servers.stream().filter(it -> it != own && it != standby).findAny().orElseThrow();
-    // A home that only now began to follow the story would relay the key anyway.
-    cluster.laptop("colleague", standby, true).open("verdict");
-    OpenStory typist = cluster.laptop("typist", own, true).open("verdict");
-    typist.insert(0, "guilty");
-    cluster.pass(3_000);
-
-    cluster.network.cut(new SimNetwork.Cut(List.of(own.host), List.of(third.host, reader.host)));
+    cutFromOwn(third.host);
+    cutFromOwn(reader.host);
     // The key is forwarded, and no vote follows it.
     own.stallWritesFor(1_000);
     typist.insert(0, "not ");
@@ -41,6 +51,22 @@ class StandbyRelayTest {
 
     assertThat(cluster.millisUntil(() -> screen.replica().text().equals("not guilty")))
         .isLessThan(200);
+  }
+
+  @Test
+  void aKeyIsSavedWithoutABreakThoughOnlyAPassiveHomeHasTheOneBefore() {
+    cutFromOwn(standby.host);
+    screen.insert(0, "not ");
+    cluster.millisUntil(() -> screen.unsaved() == 0);
+    cutFromOwn(third.host);
+
+    screen.insert(0, "found ");
+
+    assertThat(cluster.millisUntil(() -> screen.unsaved() == 0)).isLessThan(80);
+  }
+
+  private void cutFromOwn(SimHost host) {
+    cluster.network.cut(new SimNetwork.Cut(List.of(own.host), List.of(host)));
   }
 
   private Server named(String name) {

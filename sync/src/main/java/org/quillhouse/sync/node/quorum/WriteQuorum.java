@@ -84,6 +84,11 @@ public final class WriteQuorum {
     }
   }
 
+  /// Whether some home has voted for steps that have yet to come here.
+  public boolean hasEarlyVotes() {
+    return !earlyVotes.isEmpty();
+  }
+
   /// Whether [#settle] may have anything to save.
   public boolean hasDecided() {
     return !decided.isEmpty();

@@ -49,7 +49,10 @@ public final class StorySaver {
       Quotas quotas,
       PartialUploads uploads) {}
 
+  private static final int STAND_IN_PROBE_MILLIS = 200;
+
   private final EditSenders senders;
+  private final Upstreams upstreams;
   private final LoadedStory story;
   private final StorySync sync;
   private final CopyRules copyRules;
@@ -65,10 +68,12 @@ public final class StorySaver {
   private final SavedNotices savedNotices;
   private final EditForwarder forwarder;
   private final EditAdmission admission;
+  private long probeAtMillis = Long.MIN_VALUE;
 
   public StorySaver(
       EditSenders senders, Upstreams upstreams, FollowedStory followed, Services services) {
     this.senders = senders;
+    this.upstreams = upstreams;
     this.story = followed.story();
     this.sync = followed.sync();
     this.copyRules = followed.copyRules();
@@ -201,6 +206,12 @@ public final class StorySaver {
   public void standIn() {
     hurry();
     forwarder.relayWhatNoOtherHomeHas();
+    long now = clock.nowMillis();
+    if (writeQuorum.hasEarlyVotes() && now >= probeAtMillis) {
+      // A passive home passes on the steps that it has only once it is asked about them.
+      probeAtMillis = now + STAND_IN_PROBE_MILLIS;
+      upstreams.probeAll();
+    }
   }
 
   /// Tells the passive homes what is saved now, and not at the next sweep.
