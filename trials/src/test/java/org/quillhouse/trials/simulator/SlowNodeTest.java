@@ -188,6 +188,31 @@ class SlowNodeTest {
   }
 
   @Test
+  void aNodeThatAllHaveLeftFetchesAStoryOnlyForALaptopThatCannotMove() {
+    stallMillisByLaptops = _ -> STALL_MILLIS;
+    type(32);
+    String story =
+        IntStream.range(0, 99)
+            .mapToObj(i -> "far" + i)
+            .filter(id -> !slow.isHomeOf(id))
+            .toList()
+            .getFirst();
+    long loaded = slow.node.meter(Meter.STORIES_LOADED);
+
+    Laptop free = cluster.laptop("free", slow, false);
+    free.open(story).insert(0, "x");
+    for (int second = 0; second < 3; second++) {
+      type(1);
+      assertThat(slow.node.meter(Meter.STORIES_LOADED)).isEqualTo(loaded);
+    }
+    OpenStory bound = cluster.laptop("bound", slow, true).open(story);
+    type(3);
+
+    assertThat(isOn(slow, free)).isFalse();
+    assertThat(bound.replica().length()).isEqualTo(1);
+  }
+
+  @Test
   void laptopsReturnGraduallyOnceTheNodeIsWell() {
     stallMillisByLaptops = _ -> STALL_MILLIS;
     type(25);
@@ -195,7 +220,7 @@ class SlowNodeTest {
     stallMillisByLaptops = _ -> 0;
     type(27);
     assertThat(onSlow(laptops)).isBetween(1, usual * 2 / 3);
-    type(35);
+    type(50);
 
     assertThat(onSlow(reporters())).isEqualTo(usualReporters);
     assertThat(onSlow(laptops.subList(0, CROWD))).isGreaterThan(CROWD / 9 / 2);

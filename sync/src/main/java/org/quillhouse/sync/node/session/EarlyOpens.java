@@ -12,8 +12,11 @@ import org.quillhouse.sync.node.cluster.Peer;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.env.JointStart;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.pacing.HomeAffinity;
+import org.quillhouse.sync.node.pacing.ServingShare;
 import org.quillhouse.sync.node.serving.LaptopSubscriber;
 import org.quillhouse.sync.node.story.StoryCache;
+import org.quillhouse.sync.protocol.ClusterReply.Load;
 import org.quillhouse.sync.protocol.Reply;
 
 /// The laptops' opens that come in a node's first seconds, when it has more to do than it can.
@@ -23,6 +26,8 @@ import org.quillhouse.sync.protocol.Reply;
 ///   come back to any node, so every node would otherwise download every long story.
 /// - A node that is still catching up when most others serve refers all its laptops.
 /// - A standby's story is loaded last, since nobody needs it unless another node fails.
+/// - A slow node that has no [ServingShare] left fetches no story as a guest. It refers the laptop
+///   to a home, and a standby waits.
 ///
 /// A laptop doubts every rack after a blackout, but for the one that has welcomed it. So it is
 /// referred to a node of this rack. One that says that it stays is served here, and its long story
@@ -70,9 +75,9 @@ final class EarlyOpens {
   ///
   /// @param mayMove whether the laptop would heed advice
   void add(LaptopSubscriber laptop, BooleanSupplier mayMove, Runnable load) {
-    if (laptop.standsBy() && holdsWatches()) {
+    if (laptop.standsBy() && (holdsWatches() || isTooSlowToFetch(laptop))) {
       watches.add(new Open(laptop, mayMove, load));
-    } else if (isEarly()) {
+    } else if (isEarly() || isTooSlowToFetch(laptop)) {
       review(new Open(laptop, mayMove, load));
     } else {
       load.run();
@@ -92,7 +97,12 @@ final class EarlyOpens {
     }
     watches.removeIf(it -> !it.laptop.isOpen());
     for (int left = WATCHES_A_TICK; left > 0 && !watches.isEmpty() && !holdsWatches(); left--) {
-      watches.remove().load.run();
+      Open watch = watches.remove();
+      if (isTooSlowToFetch(watch.laptop)) {
+        watches.add(watch);
+      } else {
+        watch.load.run();
+      }
     }
   }
 
@@ -100,6 +110,22 @@ final class EarlyOpens {
     return jointStart.isHolding()
         || jointStart.isRecent()
         || (cluster.headStart().isLagging() && cluster.peers().haveAllJustStarted());
+  }
+
+  private boolean isTooSlowToFetch(LaptopSubscriber laptop) {
+    Load load = cluster.peers().loads().of(context.name());
+    return load.sixteenths() == 0
+        && !load.hasRoom()
+        && !cluster.shard(context.shards().of(laptop.storyId())).isHome()
+        && stories.find(laptop.storyId()) == null;
+  }
+
+  private Optional<Peer> homeThatWants(String story, Shard shard) {
+    return HomeAffinity.inOrder(story, shard.placement().names()).stream()
+        .filter(cluster.peers()::mayRedirectTo)
+        .filter(home -> ServingShare.includes(cluster.peers().loads().of(home), story))
+        .findFirst()
+        .map(cluster::peer);
   }
 
   private boolean holdsWatches() {
@@ -114,10 +140,14 @@ final class EarlyOpens {
     long now = context.clock().nowMillis();
     Shard shard = cluster.shard(context.shards().of(laptop.storyId()));
     boolean isLong = laptop.stepsAtOpening() >= LONG_STORY_STEPS;
-    if (!open.isReferred && isEarly() && open.mayMove.getAsBoolean()) {
+    if (!open.isReferred
+        && (isEarly() || isTooSlowToFetch(laptop))
+        && open.mayMove.getAsBoolean()) {
       Optional<Peer> better =
-          nodeThatIsAhead(shard)
-              .or(() -> isLong ? homeOfLong(laptop.storyId(), shard) : Optional.empty());
+          isTooSlowToFetch(laptop)
+              ? homeThatWants(laptop.storyId(), shard)
+              : nodeThatIsAhead(shard)
+                  .or(() -> isLong ? homeOfLong(laptop.storyId(), shard) : Optional.empty());
       if (better.isPresent()) {
         open.isReferred = true;
         open.leavesByMillis = now + MOVE_MILLIS;

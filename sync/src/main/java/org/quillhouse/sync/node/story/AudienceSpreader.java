@@ -162,7 +162,8 @@ public final class AudienceSpreader {
       takers.addAll(crowdNodes(story, total));
     }
     takers.removeIf(node -> !cluster.peers().mayRedirectTo(node));
-    takers.removeIf(node -> (isRelief || !loadOf(node).isWhole()) && !loadOf(node).hasRoom());
+    // One reader who returned to a node that is still slow would be the last to see every key.
+    takers.removeIf(node -> !loadOf(node).isWhole() || (isRelief && !loadOf(node).hasRoom()));
     return takers;
   }
 
@@ -191,8 +192,7 @@ public final class AudienceSpreader {
     }
     // A story in which most people type must not all end up on three nodes.
     int share = Math.max(total / crowdNodes(story, total).size(), CrowdNodes.LAPTOPS_A_NODE);
-    boolean isWhole = loadOf(other).isWhole();
-    int room = (isWhole ? 2 * share : dueOf(other, story, total)) - theirs;
+    int room = 2 * share - theirs;
     boolean isToHome = homesOf(story).contains(other);
     if (isToHome) {
       advise(typistsToGather(story, total), Math.min(room, MOST_TYPISTS_TO_GATHER), other);
@@ -212,7 +212,7 @@ public final class AudienceSpreader {
       advise(movable, most - typists.size(), other);
     } else if (hasMany(story) && here - theirs > here / 3) {
       movable.removeIf(laptop -> typistsStay && laptop.isTypist());
-      advise(movable, Math.min((here - theirs) / 4, isWhole ? here : room), other);
+      advise(movable, (here - theirs) / 4, other);
     }
   }
 
