@@ -18,8 +18,14 @@ public sealed interface ClusterReply extends Reply.ToNode {
   /// Answers a node's [Request.Ping], unless this node's disk is stuck.
   ///
   /// @param sentAtMillis by the sender's own clock, whose origin is arbitrary
+  /// @param turnMillis how long it may yet wait at the sender, for the end of a turn
   /// @param behindMillis the longest that any peer's reply has lately waited for the sender to read
-  record Heartbeat(DiskProgress progress, long sentAtMillis, int behindMillis, boolean isOverloaded)
+  record Heartbeat(
+      DiskProgress progress,
+      long sentAtMillis,
+      int turnMillis,
+      int behindMillis,
+      boolean isOverloaded)
       implements ClusterReply {}
 
   /// The sender's clocks. It follows [Greeted], and comes with a [Heartbeat] once a second.

@@ -71,11 +71,13 @@ final class ClusterReplyCodec {
       case Heartbeat(
               DiskProgress progress,
               long sentAtMillis,
+              int turnMillis,
               int behindMillis,
               boolean isOverloaded) -> {
         out.writeByte(HEARTBEAT);
         ValueCodecs.writeProgress(out, progress);
         out.writeVarint(sentAtMillis);
+        out.writeVarint(turnMillis);
         out.writeVarint(behindMillis);
         out.writeBoolean(isOverloaded);
       }
@@ -163,7 +165,11 @@ final class ClusterReplyCodec {
               readList(in, ValueCodecs::readPlacement));
       case HEARTBEAT ->
           new Heartbeat(
-              ValueCodecs.readProgress(in), in.readVarint(), in.readInt(), in.readBoolean());
+              ValueCodecs.readProgress(in),
+              in.readVarint(),
+              in.readInt(),
+              in.readInt(),
+              in.readBoolean());
       case CLOCKS -> new Clocks(in.readVarint(), ValueCodecs.readClocks(in));
       case NEWS -> new News(in.readVarint(), ValueCodecs.readClocks(in));
       case LOAD -> new Load(in.readInt(), in.readInt(), in.readBoolean());

@@ -38,9 +38,11 @@ final class PeerBacklog {
   ///   keep the clocks' offset right.
   void onHeartbeat(Heartbeat heartbeat, long nowMillis, long roundTripMillis) {
     long aheadMillis = nowMillis - heartbeat.sentAtMillis();
-    long waitedMillis =
+    long onItsWayMillis =
         offsetMillis == NEVER ? 0 : Math.clamp(aheadMillis - offsetMillis, 0, roundTripMillis);
-    offsetMillis = aheadMillis - waitedMillis;
+    offsetMillis = aheadMillis - onItsWayMillis;
+    // Or a slow node's long turns would make its peers seem behind too, and so excuse it.
+    long waitedMillis = Math.max(0, onItsWayMillis - heartbeat.turnMillis());
     if (waitedMillis >= worstMillis(nowMillis)) {
       worstMillis = waitedMillis;
       worstAtMillis = nowMillis;

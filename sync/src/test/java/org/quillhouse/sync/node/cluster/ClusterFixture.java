@@ -108,7 +108,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     void connect(DiskProgress remembered) {
       connected = true;
       reply(new ClusterReply.Greeted(1, 1, remembered, List.of()));
-      reply(new ClusterReply.Heartbeat(new DiskProgress(1, 0), 0, 0, false));
+      reply(new ClusterReply.Heartbeat(new DiskProgress(1, 0), 0, 0, 0, false));
     }
 
     /// Its machine takes the dial, and nothing more comes.
@@ -225,7 +225,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
       cluster.peers().tick(NodeContext.TICK_MILLIS);
       for (ScriptedPeer peer : List.of(b, c)) {
         if (peer.connected) {
-          peer.reply(new ClusterReply.Heartbeat(new DiskProgress(1, 0), 0, 0, false));
+          peer.reply(new ClusterReply.Heartbeat(new DiskProgress(1, 0), 0, 0, 0, false));
         }
       }
     }
