@@ -55,6 +55,24 @@ class NodeThatFallsBehindTest {
   }
 
   @Test
+  void aTypistWhoCanUseNoOtherNodeLosesNoKey() {
+    Server slow = homes.getFirst();
+    copies.add(cluster.laptop("typist", slow, true).open(STORY));
+    copies.add(cluster.laptop("reader", homes.getLast(), true).open(STORY));
+
+    for (int step = 0; step < 200; step++) {
+      fallBehind(step < 50 ? List.of(slow) : List.of());
+      typeAKey(List.of(slow));
+    }
+
+    assertThat(typist().unsaved()).as("keys go on being saved").isLessThan(150);
+    slow.host.unreadMicros = 0;
+    cluster.millisUntil(() -> typist().unsaved() == 0);
+    cluster.pass(1_000);
+    assertThat(reader().replica().text()).isEqualTo("a".repeat(200));
+  }
+
+  @Test
   void noLaptopIsSteeredToIt() {
     Laptop first = cluster.laptop("typist", guests.getFirst(), false);
     copies.add(first.open(STORY));

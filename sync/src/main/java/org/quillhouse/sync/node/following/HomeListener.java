@@ -36,8 +36,11 @@ public interface HomeListener {
   /// The other homes have been asked for their reports, and this node may give its own.
   void onProbeSent(long probe);
 
-  /// The story has been without two homes for another second, or hears them seconds late.
+  /// The story has been without two homes for another second.
   void onNoQuorum();
+
+  /// This node hears the story's homes seconds late, and they are not behind themselves.
+  void onBehind();
 
   /// Whether anyone but another home has the story open here.
   boolean hasLaptopsOrGuests();

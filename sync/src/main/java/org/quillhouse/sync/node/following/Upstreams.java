@@ -399,7 +399,7 @@ public final class Upstreams {
     }
     if (homes < 2 && now - leftAtMillis >= ELSEWHERE_MILLIS / 2) {
       leftAtMillis = now;
-      listener.onNoQuorum();
+      listener.onBehind();
     }
   }
 

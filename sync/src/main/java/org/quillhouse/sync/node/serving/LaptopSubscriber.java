@@ -42,6 +42,11 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   public static final String LIST_IS_OWED = "the story's access list has yet to come back";
   private static final String NO_ROOM = "this node has no room in its memory for the story";
 
+  private static final String BEHIND = "this node has fallen behind the others";
+
+  /// For so long after its welcome, `Elsewhere` alone does not move a laptop off a busy node.
+  private static final int PATIENT_MILLIS = 10_000;
+
   /// A download goes on only while there is this much room, which leaves some for live edits.
   private static final int DOWNLOAD_ROOM_BYTES = 8 << 20;
 
@@ -118,6 +123,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   private final VerifiedSteps verified = new VerifiedSteps();
   private final SubscriptionMemory memory;
   private final Steering steering;
+  private final long openedAtMillis;
   private LostSteps lostSteps = LostSteps.NONE;
   private long stepsAtOpening;
   private boolean hasOffered;
@@ -151,6 +157,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     role = standbyFor == null ? Role.READER : standbyFor.isEmpty() ? Role.WRITER : Role.STANDBY;
     memory = new SubscriptionMemory(session);
     steering = new Steering(this, context);
+    openedAtMillis = context.clock().nowMillis();
   }
 
   @Override
@@ -215,6 +222,15 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       awaitsTurn = shortage == Shortage.AWAITS_TURN;
       super.refuse(true, awaitsTurn ? Protocol.AWAITS_TURN : NO_ROOM);
     }
+  }
+
+  /// Sends the laptop elsewhere, as this node is seconds behind. A laptop that has only just come
+  /// would still give an overloaded node its time, unless its keys are refused. They are kept.
+  public void turnAway() {
+    if (hasOffered && context.clock().nowMillis() - openedAtMillis < PATIENT_MILLIS) {
+      super.refuse(true, BEHIND);
+    }
+    send(new Reply.Elsewhere(id()));
   }
 
   /// One that has been told to await its turn is not stuck, and should stay.
