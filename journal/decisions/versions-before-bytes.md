@@ -35,7 +35,7 @@ Each figure is one run of an independent tester's script, on real processes.
 
 ## What it costs
 
-**A catch-up of many short stories is about twice as slow as in 0.4.0, and we have not found why.** This is `bench catch-up --scale 0.2 --plaintext`, in alternating runs on four cores of a busy machine.
+**A catch-up of many short stories seemed to have become twice as slow as in 0.4.0.** This is `bench catch-up --scale 0.2 --plaintext`, in alternating runs on four cores of a busy machine.
 The newer builds also have the other fixes of that day, so the cause may lie elsewhere. It was there by 544ab439. A build of 0.4.0 without its start-up cache was nearly as fast as with it.
 
 | Case | 0.4.0, six runs | Afterwards, six runs |
@@ -44,7 +44,7 @@ The newer builds also have the other fixes of that day, so the cause may lie els
 | Caught up with an empty disk, s | 1.3 to 2.0 | 1.8 to 4.0 |
 | Stories loaded with an empty disk | 6 to 12 | 8 once, else 318 to 582 |
 
-The next step is to time 55a018d3, which is the commit before this change.
+The cause was [the audit](../bugs/five-seconds/the-audit-slowed-a-catch-up.md), and not this change.
 
 ## What failed
 
