@@ -84,18 +84,17 @@ class HeadStartTest {
 
   @Test
   void aGuestDoesNotWaitForALaptopThatCannotMove() {
-    OpenStory story = cluster.laptop("ana", guestsOf(LONG).getFirst(), true).open(LONG);
+    Laptop laptop = cluster.laptop("ana", guestsOf(LONG).getFirst(), true);
+    OpenStory story = laptop.open(LONG);
     story.insert(0, "word ".repeat(12_000));
     cluster.pass(15_000);
-
+    laptop.machine.offline();
     blackOut(List.of(story));
+    serveAShortStoryOn(guestsOf(LONG).getFirst());
 
-    Server guest = guestsOf(LONG).getFirst();
-    cluster.millisUntil(() -> guest.node.meter(Meter.LAPTOPS) > 0);
+    laptop.machine.online();
 
-    assertThat(cluster.millisUntil(() -> guest.node.meter(Meter.STORIES_LOADED) > 0))
-        .isLessThan(500);
-    assertThat(cluster.millisUntil(() -> story.unsaved() == 0)).isLessThan(2_000);
+    assertThat(cluster.millisUntil(() -> story.unsaved() == 0)).isLessThan(1_200);
   }
 
   @Test
@@ -147,6 +146,7 @@ class HeadStartTest {
     cluster.pass(15_000);
     laptop.machine.offline();
     blackOut(List.of(story));
+    serveAShortStoryOn(guest);
     cluster.millisUntil(() -> story.unsaved() == 0);
     cluster.diskMillis = 400;
     Server lagging = reboot(homesOf(LONG).getFirst());
@@ -157,6 +157,18 @@ class HeadStartTest {
     cluster.millisUntil(copy::isLive);
 
     assertThat(laptop.links).containsExactly(guest.member.name());
+  }
+
+  /// An open that has had to wait is what shows the node that all have just started.
+  private void serveAShortStoryOn(Server before) {
+    Server server =
+        cluster.servers.stream()
+            .filter(it -> it.member.equals(before.member))
+            .findAny()
+            .orElseThrow();
+    cluster.millisUntil(server.node::isReady);
+    cluster.laptop("cy", server, true).open("short");
+    assertThat(server.node.hasStartedWithOthers()).isTrue();
   }
 
   private void blackOut(List<OpenStory> stories) {
