@@ -1,7 +1,7 @@
 # Laptops leave a slow node, for nodes that have their story
 
 A node whose keys wait three times as long as on the median node lowers its share, and passes its laptops only to nodes that have room and already have their story.
-With one of three real nodes slowed, the saved p99 fell from between 122 and 455 ms to between 48 and 105.
+With one of three real nodes slowed, the saved p99 fell from between 122 and 455 ms to between 37 and 105.
 
 ## The problem
 
@@ -33,10 +33,11 @@ It shared its core with four busy loops, or was stopped half of the time, for 30
 | Stops | 3 | Leaving alone | 25 | 80 | 117 | 80 |
 | Loops | 4 | Before | 17 | 122 | 208 | 120 |
 | Loops | 4 | With later work on the gap and on votes (7f8f2393) | 14 | 48 | **535** | 50 |
+| Loops | 4 | Final (9ce44d0d), run later without a partner | 12 | 37 | 53 | 36 |
 | Stops | 4 | Before | 18 | 260 | 354 | 136 |
 | Stops | 4 | With that later work | 11 | 48 | 69 | 41 |
 
-In the first run with leaving, the 15 s in which the laptops left had a saved p99 of 1.2 to 1.6 s, against 0.6 s at worst without. We did not find why, and the three other runs did not show it.
+In the first run with leaving, the 15 s in which the laptops left had a saved p99 of 1.2 to 1.6 s, against 0.6 s at worst without. We did not find why, and the four other runs did not show it.
 
 **Two earlier pairs came out worse with leaving**: 298 ms against 107 on six nodes, and 218 against 124 on three. Their generator had one core, and was 80 to 96 ms late with leaving and 33 to 49 without, so they are void. We then gave it four cores.
 
