@@ -21,7 +21,7 @@ A table with an unchecked crossing stays refused when paragraphs split it, when 
 | Doubt every row that is written while any table has an unchecked crossing | Not built. One deleted paragraph with a tab would stop all later tables. |
 | **Doubt a paste if half its rows are subsequences of a doubted table's letters** | Built, in `CopiedRows`. It errs towards refusing, most of all beside a table with a long history. |
 
-We first asked whether the copy's writer had seen the check. That failed its first test: an annotation has no stamp, so nothing names it. A check is therefore dated by the latest step that it names, which includes any mend.
+We first asked whether the copy's writer had seen the check. That failed its first test: an annotation has no stamp, so nothing names it. So the copy's writer must have seen the steps that the check names, which include any mend. Comparing only Lamport times was wrong: a tester's offline copy was later than the mend that it lacked, and went out.
 We also first searched stamps for whether the crossing had seen the copy. Lamport times do as well, since a copy cannot hold a later step, and they cost no search.
 A check of what a cut left behind must not free the copy, so a check counts only if it is earlier than the cut.
 

@@ -17,6 +17,7 @@ import org.quillhouse.text.TableCrossings.Check;
 import org.quillhouse.text.TableSteps.Line;
 import org.quillhouse.text.TableSteps.Touch;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.IdRange;
 
 /// Finds the rows that were moved or copied out of a table while it was in doubt. Their history has
@@ -25,8 +26,8 @@ import org.quillhouse.text.edit.IdRange;
 /// A *paste* is the rows that one edit wrote in one table. It is a *copy* of some letters if at
 /// least half of its rows have only letters that stand there in the same order. A copy of another
 /// table's letters, deleted or not, is in doubt if that had a doubtful step which is no later by
-/// Lamport time. The step's check counts only if all that it names is earlier than the copy, and
-/// than the cut if there was one. Once the work is spent, every paste is in doubt.
+/// Lamport time. The step's check counts only if the copy's writer had seen all that it names, and
+/// before the cut if there was one. Once the work is spent, every paste is in doubt.
 final class CopiedRows {
   /// Steps that crossed, or that wrote rows which are in doubt.
   ///
@@ -36,10 +37,15 @@ final class CopiedRows {
   private record Source(Table table, List<Doubt> doubts) {}
 
   /// What one edit deleted, if that had a tab.
-  private record Cut(String letters, int lamport) {}
+  private record Cut(String letters, Touch step, int lamport) {}
 
-  /// The Lamport times in which a copy may have had a doubtful step, and not its mend.
-  private record Period(int first, int last) {}
+  /// @param check the index of the first check that settles a doubtful step
+  private record Period(int first, int check) {}
+
+  /// A check has no stamp, so it is known by the steps that it names.
+  ///
+  /// @param heads the latest of them, and then any that its writer had not seen
+  private record Dated(List<Id> heads, int lamport, List<IdRange> steps) {}
 
   private static final class Paste {
     final Table table;
@@ -53,23 +59,41 @@ final class CopiedRows {
 
   private final Sight sight;
 
-  /// For each author's steps from a key on, the earliest time of a check that names them. A check
-  /// has no stamp, so its time is that of the latest step that it names.
+  /// The earliest first.
+  private final List<Dated> checks;
+
+  /// For each of those, whether whoever has seen the next one's steps has seen its own.
+  private final boolean[] isImplied;
+
+  /// For each author's steps from a key on, the index of the earliest check that names them.
   private final Map<Author, NavigableMap<Integer, Integer>> checkedAt = new HashMap<>();
 
-  private CopiedRows(TableChecks checks, Sight sight) {
+  private CopiedRows(TableChecks all, Sight sight) {
     this.sight = sight;
-    checks.all.stream()
-        .map(it -> Map.entry(it, latestOf(it)))
-        .sorted(Map.Entry.<Check, Integer>comparingByValue().reversed())
-        .forEach(it -> it.getKey().steps().forEach(steps -> noteCheck(steps, it.getValue())));
+    checks =
+        all.all.stream()
+            .filter(it -> !it.steps().isEmpty())
+            .map(this::dated)
+            .sorted(Comparator.comparingInt(Dated::lamport))
+            .toList();
+    isImplied = new boolean[checks.size()];
+    for (int index = checks.size() - 1; index >= 0; index--) {
+      for (IdRange steps : checks.get(index).steps) {
+        noteCheck(steps, index);
+      }
+      if (index > 0) {
+        Id latest = checks.get(index).heads.getFirst();
+        isImplied[index - 1] =
+            checks.get(index - 1).heads.stream().allMatch(it -> hadSeen(latest, it));
+      }
+    }
   }
 
-  private void noteCheck(IdRange steps, int lamport) {
+  private void noteCheck(IdRange steps, int check) {
     int after = checkedAt(steps.author(), steps.to());
     var times = checkedAt.computeIfAbsent(steps.author(), _ -> new TreeMap<>());
     times.subMap(steps.from(), steps.to()).clear();
-    times.put(steps.from(), lamport);
+    times.put(steps.from(), check);
     times.put(steps.to(), after);
   }
 
@@ -111,7 +135,7 @@ final class CopiedRows {
     String letters = withoutSpace(textOf(steps.stream().filter(Touch::isInsert).toList()));
     List<Cut> cuts =
         editsWithTabs(steps.stream().filter(it -> !it.isInsert()))
-            .map(it -> new Cut(withoutSpace(textOf(it)), timeOf(it.getFirst())))
+            .map(it -> new Cut(withoutSpace(textOf(it)), it.getFirst(), timeOf(it.getFirst())))
             .sorted(Comparator.comparingInt(Cut::lamport).reversed())
             .toList();
     List<Period> periods = source.doubts.stream().map(this::periodOf).toList();
@@ -174,11 +198,29 @@ final class CopiedRows {
     return letters.toString();
   }
 
-  private int latestOf(Check check) {
-    return check.steps().stream()
-        .mapToInt(it -> sight.lamport(sight.logOf(it.author()), it.to() - 1))
-        .max()
-        .orElse(0);
+  private Dated dated(Check check) {
+    List<Id> ends =
+        check.steps().stream()
+            .map(it -> new Id(it.author(), it.to() - 1))
+            .sorted(
+                Comparator.<Id>comparingInt(this::timeOf).thenComparingInt(Id::number).reversed())
+            .toList();
+    List<Id> heads = new ArrayList<>(ends.subList(0, 1));
+    for (int index = 1; index < ends.size(); index++) {
+      if (!hadSeen(ends.get(index - 1), ends.get(index))) {
+        heads.add(ends.get(index));
+      }
+    }
+    return new Dated(heads, timeOf(ends.getFirst()), check.steps());
+  }
+
+  private int timeOf(Id step) {
+    return sight.lamport(sight.logOf(step.author()), step.number());
+  }
+
+  private boolean hadSeen(Id step, Id other) {
+    return sight.hadSeen(
+        sight.logOf(step.author()), step.number(), sight.logOf(other.author()), other.number());
   }
 
   private boolean isCopy(Paste paste, String letters) {
@@ -201,13 +243,24 @@ final class CopiedRows {
       return true;
     }
     int pasted = timeOf(paste.steps.getFirst());
-    int taken =
+    Touch taken =
         cuts.stream()
             .filter(it -> it.lamport <= pasted && isCopy(paste, it.letters))
-            .mapToInt(Cut::lamport)
+            .map(Cut::step)
             .findFirst()
-            .orElse(pasted);
-    return periods.stream().anyMatch(it -> it.first <= pasted && taken <= it.last);
+            .orElse(paste.steps.getFirst());
+    var step = new Id(taken.log().author, taken.last());
+    int time = timeOf(taken);
+    var isSeen = new boolean[checks.size() + 1];
+    sight.spend(checks.size() / Sight.COMPARISONS_A_STEP);
+    for (int index = checks.size() - 1; index >= 0; index--) {
+      Dated check = checks.get(index);
+      isSeen[index] =
+          (isSeen[index + 1] && isImplied[index])
+              || (check.lamport < time && check.heads.stream().allMatch(it -> hadSeen(step, it)));
+    }
+    return periods.stream()
+        .anyMatch(it -> it.first <= pasted && !isSeen[Math.min(it.check, checks.size())]);
   }
 
   private boolean isIn(String letters, String row) {

@@ -133,6 +133,28 @@ class MovedTablesTest {
   }
 
   @Test
+  void aCopyThatWasMadeOfflineIsNotFreedByACheckOfAMendThatItLacks() {
+    cross(shared(TABLE + PROSE));
+    var cys = new Replica();
+    story.history().lacking(cys.history().version(), 1 << 20).forEach(cys::apply);
+    var cy = new Author("cy", 1);
+    for (int key = 0; key < 9; key++) {
+      story.apply(cys.insert(cy, cys.length(), "x", 200 + 20L * key));
+    }
+    String copy = "\n" + cys.text().substring(0, TABLE.length() + 2);
+    var mender = new Replica();
+    cys.history().lacking(mender.history().version(), 1 << 20).stream()
+        .filter(it -> !it.author().equals(cy))
+        .forEach(mender::apply);
+    story.apply(mender.insert(new Author("ed", 1), TABLE.indexOf('8'), "0", 200));
+    check(story, 0, TABLE.length());
+
+    story.apply(cys.insert(cy, cys.length(), copy, 400));
+
+    assertThat(refused(story, story.length() - 5, story.length())).isNotEmpty();
+  }
+
+  @Test
   void aCopyNeedsNoCheckForWhatCrossedInItsOriginalLater() {
     Replica bens = shared(TABLE + PROSE);
     int copy = append(TABLE);
