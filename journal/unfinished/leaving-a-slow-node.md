@@ -73,4 +73,4 @@ A census that counts moving laptops twice could also have widened the crowds' no
 1. The scene needs 30 nodes, ten crowds, long stories and processors that take time, with a third of the nodes near their limit. Ours told one node of a wait, and gave the others unlimited room. So did three real nodes, where every node is a home.
 2. Crowds should be spread evenly over the triples first. That may matter more than leaving does.
 3. A crowd must leave by sixteenths too, and a taker must say how many laptops it has room for.
-4. The stalls must be explained, starting with the laptops' 10 s of patience.
+4. The stalls must be explained, starting with the laptops' 10 s of patience. [They since have been](../decisions/who-is-behind.md).

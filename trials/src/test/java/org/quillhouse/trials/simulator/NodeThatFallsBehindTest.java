@@ -13,6 +13,7 @@ import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.protocol.ClusterReply;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 import org.quillhouse.trials.simulator.world.EventQueue;
@@ -70,6 +71,26 @@ class NodeThatFallsBehindTest {
     cluster.millisUntil(() -> typist().unsaved() == 0);
     cluster.pass(1_000);
     assertThat(reader().replica().text()).isEqualTo("a".repeat(200));
+  }
+
+  @Test
+  @KnownBug("the newcomer's wait for the story")
+  void aReaderWhoDialsItIsSoonServedByAnotherNode() {
+    Server slow = guests.getFirst();
+    copies.add(cluster.laptop("typist", homes.getFirst(), true).open(STORY));
+    for (int step = 0; step < 160; step++) {
+      fallBehind(List.of(slow));
+      typeAKey(List.of(slow));
+    }
+
+    var opened = new ArrayList<OpenStory>();
+    cluster.laptop("newcomer", slow, false).machine.open(STORY, opened::add, _ -> {});
+    int waitedMillis = 0;
+    for (; opened.isEmpty() && waitedMillis < 30_000; waitedMillis += STEP_MILLIS) {
+      typeAKey(List.of(slow));
+    }
+
+    assertThat(waitedMillis).as("the newcomer's wait for the story").isLessThan(5_000);
   }
 
   @Test

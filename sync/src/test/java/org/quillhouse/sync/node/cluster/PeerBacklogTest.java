@@ -45,6 +45,14 @@ final class PeerBacklogTest {
     assertThat(backlog.worstMillis(nowMillis)).isLessThanOrEqualTo(2);
   }
 
+  @Test
+  void aPeerIsBehindOnlyIfThisNodeIsMuchLessSo() {
+    backlog.onHeartbeat(new Heartbeat(DiskProgress.NONE, 0, 0, 3_000, true), nowMillis, 2);
+
+    assertThat(backlog.isPeerBehind(100)).isTrue();
+    assertThat(backlog.isPeerBehind(2_000)).isFalse();
+  }
+
   private void hearFor(int millis, int ageMillis, int turnMillis, int roundTripMillis) {
     for (long endMillis = nowMillis + millis; nowMillis < endMillis; ) {
       hear(ageMillis, turnMillis, roundTripMillis);
