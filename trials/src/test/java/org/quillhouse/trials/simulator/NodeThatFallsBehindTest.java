@@ -74,23 +74,22 @@ class NodeThatFallsBehindTest {
   }
 
   @Test
-  @KnownBug("the newcomer's wait for the story")
-  void aReaderWhoDialsItIsSoonServedByAnotherNode() {
-    Server slow = guests.getFirst();
-    copies.add(cluster.laptop("typist", homes.getFirst(), true).open(STORY));
-    for (int step = 0; step < 160; step++) {
+  @KnownBug("the reader's node")
+  void aReaderWhoHasJustComeLeavesWhenTold() {
+    Server slow = homes.getFirst();
+    seatEverybody(slow);
+
+    int stepsSinceTold = 0;
+    for (int step = 0; step < 200 && stepsSinceTold < 20; step++) {
       fallBehind(List.of(slow));
       typeAKey(List.of(slow));
+      stepsSinceTold += elsewheres > 0 ? 1 : 0;
     }
 
-    var opened = new ArrayList<OpenStory>();
-    cluster.laptop("newcomer", slow, false).machine.open(STORY, opened::add, _ -> {});
-    int waitedMillis = 0;
-    for (; opened.isEmpty() && waitedMillis < 30_000; waitedMillis += STEP_MILLIS) {
-      typeAKey(List.of(slow));
-    }
-
-    assertThat(waitedMillis).as("the newcomer's wait for the story").isLessThan(5_000);
+    assertThat(elsewheres).isPositive();
+    assertThat(laptops.getLast().links.getLast())
+        .as("the reader's node")
+        .isNotEqualTo(slow.member.name());
   }
 
   @Test
