@@ -424,6 +424,8 @@ final class Subscription implements NodeConnection.Stream {
       case Reply.SignedOff _ -> {}
       case Reply.Archived archived -> onArchived(archived);
       case Reply.Denied(_, boolean erase) -> {
+        // A wait never erases, so any earlier refusal was about something else.
+        waitsBecause = erase ? null : waitsBecause;
         denial = Objects.requireNonNullElse(waitsBecause, LocalStory.DENIED);
         refused = true;
         permanentRefusal = denial;

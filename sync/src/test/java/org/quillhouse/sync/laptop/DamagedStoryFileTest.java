@@ -58,6 +58,21 @@ class DamagedStoryFileTest {
   }
 
   @Test
+  void anEarlierRefusalForNowDoesNotStopThatErasure() {
+    typeAndDamage(fixture, false);
+    LaptopMachine laptop = fixture.start(false);
+    fixture.pass(10);
+    fixture.calls.getFirst().goLive();
+    fixture.calls.getFirst().acknowledge();
+    fixture.open(laptop, "budget");
+    fixture.calls.getFirst().say(new Reply.Refused(2, true, "this node has fallen behind"));
+
+    fixture.calls.getFirst().say(new Reply.Denied(2, true));
+
+    assertThat(fixture.filesWith("He is ")).isEmpty();
+  }
+
+  @Test
   void savedWordsBehindDamageAreNeitherKeptNorReported() {
     typeAndDamage(fixture, true);
 
