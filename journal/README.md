@@ -11,12 +11,16 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A check is of one wording](decisions/a-check-is-of-one-wording.md)
 - [A click in the text moves no text](decisions/a-click-moves-no-text.md)
 - [A clipboard is a rectangle](decisions/a-clipboard-is-a-rectangle.md)
+- [A crossing follows its table](decisions/a-crossing-follows-its-table.md)
+- [A node's first start is spent once somebody has seen it run](decisions/a-first-start-is-spent.md)
+- [A gap must earn its length](decisions/a-gap-must-earn-its-length.md)
 - [A key as one batch, and what is left of its cost](decisions/a-key-as-one-batch.md)
 - [What a key costs between the homes](decisions/a-key-between-homes.md)
 - [A key cancels a PUT that it overtakes](decisions/a-key-cancels-a-put.md)
 - [A key's garbage, and guests that leave](decisions/a-keys-garbage-and-guests.md)
 - [A connection that has ended excuses nothing](decisions/a-kill-traced.md)
 - [A customer's known place always wins](decisions/a-known-place-always-wins.md)
+- [A late home is not waited for](decisions/a-late-home.md)
 - [A press takes the letter that its user saw](decisions/a-press-takes-what-was-seen.md)
 - [A request's cost is measured, and users take turns on the threads that pay it](decisions/a-requests-cost-is-measured.md)
 - [A restore is a merge](decisions/a-restore-is-a-merge.md)
@@ -45,6 +49,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Bulk merging in a browser](decisions/bulk-merging-in-a-browser.md)
 - [A busy node batches, and what a core holds](decisions/busy-batching.md)
 - [Cards on changes](decisions/cards.md)
+- [A crowd's carets ride with its keys](decisions/carets-ride-with-keys.md)
 - [A home catches up by bytes, and three equal digests stand for three votes](decisions/catching-up-by-bytes.md)
 - [Lasting work is a chore](decisions/chores.md)
 - [A laptop that is cloned with its memory](decisions/cloned-laptops.md)
@@ -71,6 +76,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Steps, bursts, and the bytes that carry them](decisions/edits-and-bursts.md)
 - [One grammar, one rule and one clock for an embargo](decisions/embargo-rule.md)
 - [The engine: Helix runs the cluster, and edits need no leader](decisions/engine.md)
+- [A crowd gets the triples that serve the fewest others](decisions/even-crowds.md)
 - [Every write with the present tag counts, and no other does](decisions/every-write-counts.md)
 - [Suggesting edits the text as its user wants it](decisions/exact-suggestions.md)
 - [What a failure costs the nodes that are left](decisions/failover-costs.md)
@@ -88,6 +94,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [One id with two contents](decisions/forged-ids.md)
 - [Formats: a range for each, and an upgrade that is tested forwards](decisions/formats.md)
 - [Formatting is marks on characters, stored as changes to one field](decisions/formatting.md)
+- [A node that starts is left alone, and long stories are not downloaded by every node](decisions/head-start.md)
 - [When the whole desk comes back at once](decisions/healing.md)
 - [The heap and the collector](decisions/heap-and-collector.md)
 - [One budget for the whole heap](decisions/heap-budget.md)
@@ -107,6 +114,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A large transaction's turn on the core](decisions/large-transactions.md)
 - [A follower fetches large stories beside its rounds](decisions/late-stories.md)
 - [A sign-out leaves no address and no provider's session](decisions/leaving-a-shared-computer.md)
+- [Laptops leave a slow node, for nodes that have their story](decisions/leaving-a-slow-node.md)
 - [One ledger for each story](decisions/ledger.md)
 - [Speed changes that were left out of 0.3.0](decisions/left-out-of-0.3.0.md)
 - [The editor adapts to a paragraph's line end and direction](decisions/line-ends-and-direction.md)
@@ -204,6 +212,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The sign-off compares the story with what came before](decisions/warnings-before-sending.md)
 - [How the dialog knows what a sign-off repeats](decisions/what-a-sign-off-repeats.md)
 - [Where a place ends](decisions/where-a-place-ends.md)
+- [Heartbeats show which node is behind](decisions/who-is-behind.md)
 - [Whose upload gives way](decisions/whose-upload-gives-way.md)
 - [The wire apart from the drafts](decisions/wire-apart.md)
 - [Witnesses end the stall after a reboot](decisions/witnesses.md)
@@ -215,6 +224,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The page, takes, import, erasing and keys, tried as a user](runs/a-desk-tried-in-0.4.0.md)
 - [What the fixes of 0.3.0 cost a keystroke](runs/a-keystroke-in-0.3.0.md)
 - [A keystroke and a kill on the way to 0.4.0](runs/a-keystroke-in-0.4.0.md)
+- [A failover with 50,000 old stories](runs/a-small-aged-cluster.md)
 - [The security review's attacks, run again](runs/attacks-run-again.md)
 - [The baseline](runs/baseline.md)
 - [Correcting the benchmarks](runs/benchmark-corrections.md)
@@ -238,6 +248,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The five seconds after restarts, in 0.3.0](runs/restarts-in-0.3.0.md)
 - [The rules of 0.4.0, tried on real processes](runs/rules-tried-in-0.4.0.md)
 - [Ten desks and the full-size fault run, on the way to 0.4.0](runs/separate-machines-in-0.4.0.md)
+- [Ten desks and blackouts on 30 machines, on the way to 0.5.0](runs/separate-machines-in-0.5.0.md)
 - [Questions for separate machines](runs/separate-machines.md)
 - [What testers found in 0.4.0, and in its fixes](runs/testers-of-0.5.0.md)
 - [The independent check, brought up to 0.4.0](runs/the-check-brought-up-to-0.4.0.md)
@@ -300,6 +311,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An archived story waited for `confirm` for ever](bugs/access/an-archived-story-waited-for-confirm-for-ever.md)
 - [An expired token still heard edits](bugs/access/an-expired-token-still-heard-edits.md)
 - [An old list came back](bugs/access/an-old-list-came-back.md)
+- [An old refusal stopped an erasure](bugs/access/an-old-refusal-stopped-an-erasure.md)
 - [`revoke` and `archive` succeeded while two homes were unaware](bugs/access/an-order-succeeded-with-a-quorum-unaware.md)
 - [`archive` gave up on nodes that were waiting on purpose](bugs/access/an-order-timed-out-while-its-node-waited.md)
 - [After a loss, an outsider's kill of a made-up item marked a restricted story as killed](bugs/access/an-outsider-kills-a-made-up-item.md)
@@ -410,6 +422,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A start that ran out of files made an intact folder a copy](bugs/disks/a-failed-start-broke-the-seal.md)
 - [A gap in the commit journal stopped every start](bugs/disks/a-gap-in-the-journal-stopped-every-start.md)
 - [A machine that was reverted with its memory went unnoticed](bugs/disks/a-machine-reverted-with-its-memory.md)
+- [A new mount went unseen on some systems](bugs/disks/a-new-mount-went-unseen.md)
 - [A passing read error emptied two homes](bugs/disks/a-passing-read-error-emptied-two-homes.md)
 - [A power cut just after a node had returned stopped half the shards](bugs/disks/a-power-cut-after-a-node-returned.md)
 - [A purge on fullish disks stopped every node, at each start](bugs/disks/a-purge-filled-the-disks.md)
@@ -484,6 +497,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A crash during a sign-out left the user's stories in the browser](bugs/editor/a-crash-left-a-signed-out-users-stories.md)
 - [A crash of the browser undid a sign-out, or a sign-in](bugs/editor/a-crash-undid-a-sign-out.md)
 - [A crossed reply mixed two figures](bugs/editor/a-crossed-reply-mixed-two-figures.md)
+- [A crossed table escaped its refusal](bugs/editor/a-crossed-table-escaped-its-refusal.md)
 - [How far a review read depended on how deletes had arrived](bugs/editor/a-crowded-reading-depended-on-arrival.md)
 - [A cut or a paste beside a colleague lost its styles](bugs/editor/a-cut-beside-a-colleague-lost-its-styles.md)
 - [A cut sentence lost its suggested word](bugs/editor/a-cut-sentence-lost-its-suggested-word.md)
@@ -586,6 +600,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A reporter's offline embargo was dropped in silence](bugs/editor/an-offline-embargo-was-dropped-in-silence.md)
 - [A suggestion of release 0.2 opened no card](bugs/editor/an-old-suggestion-opened-no-card.md)
 - [After an upgrade, a tab of 0.3.0 or earlier cannot store keys (open)](bugs/editor/an-old-tab-stores-nothing-after-an-upgrade.md)
+- [An ordinal's stop hid a clash](bugs/editor/an-ordinal-hid-a-clash.md)
 - [An undo after a rebase flattened a raised figure](bugs/editor/an-undo-after-a-rebase-flattened-a-figure.md)
 - [An undo cleared an embargo that a colleague had set again](bugs/editor/an-undo-cleared-a-colleagues-embargo.md)
 - [An undo joined a colleague's figure to another](bugs/editor/an-undo-joined-a-colleagues-cell.md)
@@ -599,6 +614,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Backspace joined two cells, and Enter split a row](bugs/editor/backspace-joined-two-cells.md)
 - [Backspace took the neighbour of a letter that a colleague had just deleted](bugs/editor/backspace-took-a-neighbour.md)
 - [One Backspace took two spaces at the start of a line](bugs/editor/backspace-took-two-spaces.md)
+- [Bold spread over a colleague's words](bugs/editor/bold-spread-over-a-colleagues-words.md)
 - [The browser benchmark could wait for ever, and say nothing](bugs/editor/browser-benchmark-could-wait-for-ever.md)
 - [A change that came in a catch-up left a merged sentence unmarked](bugs/editor/catch-up-left-a-clash-unmarked.md)
 - [Cells that were cut across two rows could not be pasted back](bugs/editor/cells-cut-across-rows-are-refused.md)
@@ -690,6 +706,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Suggestions lost their formatting](bugs/editor/suggestions-lost-their-formatting.md)
 - [The caret could not enter suggested words](bugs/editor/the-caret-missed-suggested-words.md)
 - [The cluster's page knew only its own node](bugs/editor/the-cluster-page-knew-only-its-own-node.md)
+- [The fixes for stops, signs and hidden words had holes of their own](bugs/editor/the-fixes-for-stops-signs-and-hidden-words-had-holes.md)
 - [The fixes for tables had holes of their own](bugs/editor/the-fixes-for-tables-had-holes-of-their-own.md)
 - [The npm client took any headline](bugs/editor/the-npm-client-took-any-headline.md)
 - [The offline list applies few filters](bugs/editor/the-offline-list-applies-few-filters.md)
@@ -762,11 +779,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A rack that loses packets sometimes delayed a key](bugs/five-seconds/a-lossy-rack-delays-keys.md)
 - [A lost question for news was repeated only to empty nodes](bugs/five-seconds/a-lost-question-was-repeated-only-to-empty-nodes.md)
 - [A node asked only its two empty fellows for news](bugs/five-seconds/a-node-asked-only-empty-fellows-for-news.md)
+- [A node that fell behind kept its laptops](bugs/five-seconds/a-node-that-fell-behind-kept-its-laptops.md)
 - [A node that lost its shards as it started took no edits](bugs/five-seconds/a-node-without-shards-never-got-news.md)
 - [A page on a slow line never caught up](bugs/five-seconds/a-page-on-a-slow-line-never-caught-up.md)
 - [A paste on a slow line was sent five to eight times](bugs/five-seconds/a-paste-on-a-slow-line-was-sent-many-times.md)
 - [A read was forgotten when its node joined or left the shard](bugs/five-seconds/a-read-was-forgotten-when-its-shard-moved.md)
 - [One reader kept editors from saving in big stories](bugs/five-seconds/a-reader-kept-editors-out-of-big-stories.md)
+- [Open: a new reader stays on a node that is behind](bugs/five-seconds/a-reader-who-dials-a-node-that-is-behind.md)
 - [Refilling big stories overflowed a small heap](bugs/five-seconds/a-refill-overflowed-a-small-heap.md)
 - [A returning laptop got one message into each slow turn](bugs/five-seconds/a-returning-laptop-got-one-message-a-turn.md)
 - [On a saturated core, a key waits 5 s with no refusal (open)](bugs/five-seconds/a-saturated-core-keeps-a-key-waiting.md)
@@ -774,6 +793,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A standby that fell silent first slows a failover](bugs/five-seconds/a-silent-standby-slows-a-failover.md)
 - [A silent standby was kept for up to seven seconds](bugs/five-seconds/a-silent-standby-was-kept-for-seven-seconds.md)
 - [A standby asked for every author's pledges](bugs/five-seconds/a-standby-asked-for-every-pledge.md)
+- [A standby kept a key that only it had](bugs/five-seconds/a-standby-kept-a-key-that-only-it-had.md)
+- [A well node sent its laptops to slow ones](bugs/five-seconds/a-well-node-sent-its-laptops-to-slow-ones.md)
 - [An idle robot used up its own rate limit](bugs/five-seconds/an-idle-robot-used-up-its-rate-limit.md)
 - [One overwhelmed story slowed the others' saves (open)](bugs/five-seconds/an-overwhelmed-story-slowed-the-others.md)
 - [On slow nodes, backlogs kept a crowd's keys waiting for seconds](bugs/five-seconds/backlogs-shut-out-keys-on-slow-nodes.md)
@@ -785,15 +806,18 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [On full processors, catching up takes over five seconds with no lost disk (open)](bugs/five-seconds/catching-up-on-full-processors.md)
 - [Repeated cuts made a laptop wait up to 17 s for a dead node](bugs/five-seconds/cuts-made-a-laptop-wait-17-s-for-a-dead-node.md)
 - [After a cut, dead connections stopped their laptops' downloads](bugs/five-seconds/dead-connections-stopped-downloads.md)
+- [After a blackout, copies took up to eleven seconds to match](bugs/five-seconds/every-node-downloaded-every-long-story.md)
 - [Hundreds of large pastes, sent at once, upload at a fraction of the user's rate (open)](bugs/five-seconds/hundreds-of-large-pastes-crawl.md)
 - [Hundreds of laptops on one machine take over five seconds to open the big story (open)](bugs/five-seconds/hundreds-of-opens-miss-the-five-seconds.md)
 - [Kills waited when a triple died while shards were moving (open)](bugs/five-seconds/kills-waited-when-a-triple-died-in-a-move.md)
 - [Many unsent stories at once made saving collapse](bugs/five-seconds/many-unsent-stories-locked-every-node.md)
+- [A node accepted one caller in each turn](bugs/five-seconds/one-caller-in-each-turn.md)
 - [Refilling a disk took over five seconds for a few hundred stories](bugs/five-seconds/refilling-a-disk-takes-over-five-seconds.md)
 - [A large upload used up its own rate limit, and might never be saved](bugs/five-seconds/repeated-offers-used-up-the-rate.md)
 - [Saves slowed down during the fault run at full size (open)](bugs/five-seconds/saves-slowed-in-the-full-size-run.md)
 - [Saving resumes late after a power cut (partly open)](bugs/five-seconds/saving-resumes-late-after-a-power-cut.md)
 - [An empty disk fetched its small shards only 36 at a time](bugs/five-seconds/small-shards-were-refilled-a-few-at-a-time.md)
+- [The audit made a catch-up twice as slow](bugs/five-seconds/the-audit-slowed-a-catch-up.md)
 - [After a start, the first request with a query held up the others](bugs/five-seconds/the-first-query-held-up-every-request.md)
 - [The fault run's flood filled no node](bugs/five-seconds/the-flood-filled-no-node.md)
 - [The fault run has never passed at its full size (open)](bugs/five-seconds/the-full-size-fault-run-has-never-passed.md)
@@ -822,6 +846,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Nothing paged while eight of twelve stories could not save](bugs/membership/nothing-paged-while-stories-could-not-save.md)
 - [With the agency's own certificates, no node could be added](bugs/membership/own-certificates-stopped-cluster-add.md)
 - [`cluster recover` kept an archiving and lost its successor](bugs/membership/recover-lost-a-successor.md)
+- [Founders that were installed again within the week made a second cluster](bugs/membership/reinstalled-founders-made-a-second-cluster.md)
 - [Restarts of a ZooKeeper host put off a dead node's replacement for ever](bugs/membership/restarts-put-off-a-replacement.md)
 - [`retire` returned before ZooKeeper was whole](bugs/membership/retire-returned-before-zookeeper-was-whole.md)
 - [`cluster retire` took ZooKeeper down](bugs/membership/retire-took-zookeeper-down.md)
@@ -913,6 +938,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A returning home ended the other two, and one missed key copied a whole story](bugs/replication/a-returning-home-ended-the-other-two.md)
 - [A snapshot took a rival from a former home, and saved steps were dropped](bugs/replication/a-snapshot-took-a-rival-from-a-former-home.md)
 - [A sound story was called damaged](bugs/replication/a-sound-story-was-called-damaged.md)
+- [An edit that crosses an archiving in a blackout is saved in the old story alone (open)](bugs/replication/an-edit-crossed-an-archiving-in-a-blackout.md)
 - [An empty home took a late edit from its one source](bugs/replication/an-empty-home-took-a-late-edit.md)
 - [After a blackout, an old disk made the good ones drop saved steps](bugs/replication/an-old-disk-made-good-ones-drop-saved-steps.md)
 - [An old disk with a pledge in dispute went without a longer one](bugs/replication/an-old-disk-went-without-a-longer-pledge.md)
@@ -959,6 +985,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - ["For me" kept an answered mention](bugs/search/for-me-kept-an-answered-mention.md)
 - ["For me" listed stories that had been sent](bugs/search/for-me-listed-sent-stories.md)
 - ["For me" misread mentions](bugs/search/for-me-misread-mentions.md)
+- [`grep` missed a name that crossing edits formed](bugs/search/grep-missed-a-name-that-crossing-edits-formed.md)
 - [`grep` missed a name that search found](bugs/search/grep-missed-what-search-found.md)
 - [A story of different words killed all its homes](bugs/search/indexer-ran-out-of-memory.md)
 - [The desk's list showed old headlines, and said that it was whole](bugs/search/list-showed-old-headlines.md)
@@ -978,6 +1005,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Search missed words beside invisible marks, and called its answer whole](bugs/search/search-missed-words-beside-invisible-marks.md)
 - [Search showed words that were not saved](bugs/search/search-showed-unsaved-words.md)
 - [The desk called a list whole on a home that had missed a story](bugs/search/search-whole-on-a-home-that-missed-edits.md)
+- [Searches missed words, and found the wrong ones](bugs/search/searches-missed-and-found-the-wrong-words.md)
 - [Answers were partial whenever the indexer was behind](bugs/search/stalled-indexer-made-answers-partial.md)
 - [After a restore with more shards, the desk forgot that a story was on the wire](bugs/search/successor-lost-its-wire-state.md)
 - [A search for "US" found "used"](bugs/search/us-found-used.md)
@@ -1065,6 +1093,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A hold waited behind words that could not be permitted](bugs/wire-scripts-and-backups/a-hold-waited-behind-delayed-words.md)
 - [A hold waited behind delayed words if a correction followed it](bugs/wire-scripts-and-backups/a-hold-waited-behind-its-correction.md)
 - [A former buyer got a hold, and never its lifting](bugs/wire-scripts-and-backups/a-hold-was-never-lifted-for-a-former-buyer.md)
+- [After a loss, every customer got the headlines of killed items](bugs/wire-scripts-and-backups/a-kill-after-a-loss-had-unbought-words.md)
 - [After a restore, a kill missed a customer who had the item](bugs/wire-scripts-and-backups/a-kill-after-a-restore-missed-a-buyer.md)
 - [It took a request to find that homes had stalled](bugs/wire-scripts-and-backups/a-kill-found-out-about-a-stall.md)
 - [A hold or a kill that 0.1.0 listed got 404 after the upgrade](bugs/wire-scripts-and-backups/a-kill-from-0.1.0-gets-404.md)
@@ -1110,9 +1139,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A PUT of a few words could end a node (fixed)](bugs/wire-scripts-and-backups/a-put-took-memory-unasked.md)
 - [A quiet text forgot that a correction was taken in](bugs/wire-scripts-and-backups/a-quiet-text-forgot-a-taken-in-correction.md)
 - [A rebuild took a refused update from an offer that had lost its race](bugs/wire-scripts-and-backups/a-rebuild-adopted-a-beaten-offer.md)
+- [A rebuild ended a resumed customer's pushes, and resumed a revoked one's](bugs/wire-scripts-and-backups/a-rebuild-got-pushes-wrong.md)
 - [A kill that got 422 went out through an archived story's successor (open during an upgrade)](bugs/wire-scripts-and-backups/a-refused-kill-went-out-through-a-successor.md)
 - [A retry was refused for lack of room, although its first attempt went out](bugs/wire-scripts-and-backups/a-refused-retry-went-out.md)
 - [A user whose PUT got 412 was listed as a writer](bugs/wire-scripts-and-backups/a-refused-user-was-listed-as-a-writer.md)
+- [A repeated PATCH of fields got a rival's tag](bugs/wire-scripts-and-backups/a-repeated-patch-got-a-rivals-tag.md)
 - [A repeated PUT got a tag that no text had had](bugs/wire-scripts-and-backups/a-repeated-put-got-a-made-up-tag.md)
 - [A repeated PUT was made twice](bugs/wire-scripts-and-backups/a-repeated-put-was-made-twice.md)
 - [A robot that repeated its file was locked out](bugs/wire-scripts-and-backups/a-repeating-robot-was-locked-out.md)
@@ -1120,7 +1151,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A restarted node served no customer while the records' homes were down](bugs/wire-scripts-and-backups/a-restarted-node-had-no-customers.md)
 - [A restore or a rebuild cancelled a write that had been saved](bugs/wire-scripts-and-backups/a-restore-cancelled-a-saved-write.md)
 - [A restore ignored the old folder's receipt keys](bugs/wire-scripts-and-backups/a-restore-ignored-the-folders-receipt-keys.md)
+- [A restore took no notice that the old cluster still ran](bugs/wire-scripts-and-backups/a-restore-ignored-the-running-cluster.md)
 - [A restore listed a refused update, and renumbered a hold](bugs/wire-scripts-and-backups/a-restore-listed-a-refused-update.md)
+- [A restore lost the audit of a story that was purged since the backup](bugs/wire-scripts-and-backups/a-restore-lost-a-purged-storys-audit.md)
 - [After a restore, a refused sign-off went out, and one that had gone out was called withdrawn](bugs/wire-scripts-and-backups/a-restore-lost-the-votes.md)
 - [A restore without the old folder reopened archived stories, and only said so](bugs/wire-scripts-and-backups/a-restore-reopened-archived-stories.md)
 - [A restore undid `customer set`](bugs/wire-scripts-and-backups/a-restore-undid-customer-set.md)
@@ -1165,6 +1198,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An exported table of results was too large to import](bugs/wire-scripts-and-backups/an-exported-table-was-too-large-to-import.md)
 - [One hour's embargoes could grow until they stopped the feed](bugs/wire-scripts-and-backups/an-hours-embargoes-had-no-bound.md)
 - [An id that had only an access list had fields](bugs/wire-scripts-and-backups/an-id-with-only-a-list-has-fields.md)
+- [An import misread variables, selectors and hidden words](bugs/wire-scripts-and-backups/an-import-misread-variables-selectors-and-hidden-words.md)
 - [An import put Word's comments into the story](bugs/wire-scripts-and-backups/an-import-put-words-comments-into-the-story.md)
 - [An imported footnote changed a figure](bugs/wire-scripts-and-backups/an-imported-footnote-changed-a-figure.md)
 - [An imported table had figures in the wrong column](bugs/wire-scripts-and-backups/an-imported-table-had-figures-in-the-wrong-column.md)
@@ -1270,6 +1304,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The turn was neither exclusive nor tied to delivering](bugs/wire-scripts-and-backups/the-turn-was-not-tied-to-delivering.md)
 - [`token` did not give an old folder its id](bugs/wire-scripts-and-backups/token-did-not-write-an-old-folders-id.md)
 - [Two more kinds of abandoned write landed late](bugs/wire-scripts-and-backups/two-more-abandoned-writes-landed.md)
+- [Two refused corrections held up the next ones](bugs/wire-scripts-and-backups/two-refused-corrections-held-up-the-next.md)
 - [Copies of votes could outgrow the bound on a story's sign-offs](bugs/wire-scripts-and-backups/votes-outgrew-a-storys-sign-offs.md)
 - [The words before a large paste seemed to have no receipt (no bug)](bugs/wire-scripts-and-backups/words-before-a-paste-had-no-receipt.md)
 - [After sign-offs had crossed, the desk showed the wrong state](bugs/wire-scripts-and-backups/wrong-state-after-crossed-sign-offs.md)
