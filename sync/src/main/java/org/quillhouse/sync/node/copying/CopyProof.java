@@ -34,6 +34,7 @@ public final class CopyProof {
   private @Nullable Report sourceReport;
 
   private boolean hasReported;
+  private boolean isBelieved;
 
   public CopyProof(
       String source, LoadedStory story, StorySync sync, CopyRules copyRules, Clock clock) {
@@ -50,7 +51,7 @@ public final class CopyProof {
   /// @param isCurrent whether the report is under this node's placement
   public Report believe(Report report, boolean isCurrent) {
     hasReported = true;
-    boolean isBelieved = !sync.isCopying() || story.shard().believes(source);
+    isBelieved = !sync.isCopying() || story.shard().believes(source);
     Report believed = isBelieved ? report : report.withoutClaims();
     sourceReport = isCurrent && sync.isCopying() ? believed : null;
     return believed;
@@ -118,6 +119,11 @@ public final class CopyProof {
   /// What the source last said that it has, if it is binding on this home (R11).
   Optional<Report> reportAsSource() {
     return Optional.ofNullable(sourceReport).filter(_ -> story.shard().isBoundBy(source));
+  }
+
+  /// Whether there is such a report, and it came when the source knew of this node's start (R15).
+  boolean hasBelievedReport() {
+    return isBelieved && reportAsSource().isPresent();
   }
 
   /// The conditions for this disk to have caught up with `report`. A version only counts steps, and

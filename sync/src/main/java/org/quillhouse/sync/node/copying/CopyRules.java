@@ -153,7 +153,7 @@ public final class CopyRules {
     return sync.isCopying()
         && !story.shard().isCleared()
         && !story.shard().isRecovering()
-        && sync.reportsOfSources().size() < 2;
+        && sync.countBelievedSources() < 2;
   }
 
   /// Whether a step that three votes have saved is on this disk or on that source's. Of two homes

@@ -131,6 +131,11 @@ public final class StorySync {
     return sources;
   }
 
+  /// How many sources have given a report that counts, while this home is copying.
+  long countBelievedSources() {
+    return proofs.stream().filter(CopyProof::hasBelievedReport).count();
+  }
+
   /// The last report of each source, while this home is copying.
   Map<String, Report> reportsOfSources() {
     var reports = new HashMap<String, Report>();
