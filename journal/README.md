@@ -935,6 +935,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A rebuild dropped an archived story's last keys](bugs/replication/a-rebuild-dropped-an-archived-storys-last-keys.md)
 - [A home waited for a dead former home, and `--without` could not end that](bugs/replication/a-rebuilt-shard-waited-for-a-dead-former-home.md)
 - [After `cluster recover`, words that were killed under embargo went out](bugs/replication/a-recovery-undid-a-kill.md)
+- [A report that was not believed let a late write in](bugs/replication/a-report-that-was-not-believed-counted.md)
 - [A returning home ended the other two, and one missed key copied a whole story](bugs/replication/a-returning-home-ended-the-other-two.md)
 - [A snapshot took a rival from a former home, and saved steps were dropped](bugs/replication/a-snapshot-took-a-rival-from-a-former-home.md)
 - [A sound story was called damaged](bugs/replication/a-sound-story-was-called-damaged.md)

@@ -63,6 +63,7 @@ The [words](#words) that the entries share are at the end.
 | [Catching up by bytes](decisions/catching-up-by-bytes.md) | Three equal digests stand for three votes, so a returning node loads tens of stories and not thousands. |
 | [In sync before opening](decisions/in-sync-before-opening.md) | After a blackout, opens wait until the node has caught up. A typical node gains a second, and the last screen half of one. |
 | [Short turns after a blackout](decisions/short-turns-after-a-blackout.md) | A trace of 30 machines shows that the seconds are the last node's cold computing. Three waits are gone, and the five seconds are still missed. |
+| [A head start](decisions/head-start.md) | Peers leave a starting node alone, and long stories stay on their homes. Short runs keep the five seconds after a blackout, and an aged hot story does not. |
 | [The copier, reviewed](runs/the-copier-reviewed.md) | A check that needs no second fault found two lax rules in the model. Reading found one narrow gap in the code. |
 | [An unused move](decisions/an-unused-move.md) | A blackout during a move heals itself if the newcomer never voted. Nodes still do not run `recover` themselves. |
 | [Failover's states](decisions/failover-states.md) | Seven named states, replayed by both clients. The code is clearer, and no shorter. |
@@ -133,6 +134,13 @@ The [words](#words) that the entries share are at the end.
 | [Lists under load](decisions/lists-under-load.md) | The indexer waited for the core for each story. Search now takes a third of the processor time that it did. |
 | [Where the time goes](runs/where-the-time-goes.md) | Under ten desks a typical save takes three times the limit. Packets cost most, and one to three slow machines make the tail. |
 | [Separate machines, in 0.4.0](runs/separate-machines-in-0.4.0.md) | One slow machine sets the p99 of ten desks, and a blackout still misses the five seconds. |
+| [Even crowds](decisions/even-crowds.md) | A crowd gets the triples that serve the fewest others, and fewer of them where crowds must share. |
+| [Leaving a slow node, again](decisions/leaving-a-slow-node.md) | Laptops go only to nodes that have room and have their story. The slow node still does most of its work. |
+| [A late home](decisions/a-late-home.md) | The other two pledge at once beside a home whose votes are mostly late. |
+| [A gap must earn its length](decisions/a-gap-must-earn-its-length.md) | A node does not hold its laptops back for other nodes' work. |
+| [Who is behind](decisions/who-is-behind.md) | The stalls of 20 s were a node that read its peers late while its heartbeats looked well. |
+| [Carets](decisions/carets-ride-with-keys.md) | They cost an eighth more. Sharing the keys' packets showed no gain in time. |
+| [Separate machines, in 0.5.0](runs/separate-machines-in-0.5.0.md) | Where the time goes after those changes, what broke at the limits, and what stands in the way. |
 | [The manual](decisions/the-manual.md) | Four folders and one list of bugs. A newcomer then put it into plain sentences, so the aim of half the words is missed. |
 | [The tail of five desks](runs/five-desks-tail.md) | It is the collector, and waits for a processor. No setting removed it, and the target is missed. |
 
@@ -167,6 +175,7 @@ The [words](#words) that the entries share are at the end.
 | [The first page](decisions/the-first-page.md) | Twelve stories fit on a laptop's screen. |
 | [A clipboard is a rectangle](decisions/a-clipboard-is-a-rectangle.md) | A paste in a table replaces exactly its cells, or is refused. |
 | [Crossed tables](decisions/crossed-tables-wait-for-an-editor.md) | The node refuses to sign off a table in which edits crossed, until an editor has checked it. |
+| [A crossing follows its table](decisions/a-crossing-follows-its-table.md) | That refusal outlasts a split, a move, a copy and an archiving. |
 | [Tombstones at cells' ends](decisions/tombstones-at-the-ends-of-cells.md) | A late digit stays in its cell. Of the wrong merges, 95% remain. |
 | [Two Keeps that cross](decisions/crossed-keeps.md) | One tab gives the passage its wording once more, and the card stays open. |
 | [Copies that lack a change](decisions/copies-that-lack-a-change.md) | Deleting the original of a paste opens a card if the copy lacks a colleague's change. |
@@ -215,6 +224,7 @@ Each of these replaced code that guessed, after a loss, about a request with no 
 | [Every write counts](decisions/every-write-counts.md) | A write with no tag only fills what was never written. An unchanged PUT now costs a ledger's entry. |
 | [News after the request](decisions/news-after-the-request.md) | Every offer waits for another rack's answer. It costs a save about 1.5 ms. |
 | [A week to found](decisions/a-week-to-found.md) | An unused folder founds a cluster only within a week of `init`. |
+| [A first start is spent](decisions/a-first-start-is-spent.md) | A founder that has been seen to run founds no second cluster. A copy of its folder from before that still can. |
 | [Typed keys are kept](decisions/typed-keys-are-kept.md) | A spare write goes only once the log has it, or its user removes it. |
 | [A step is remade once](decisions/a-step-is-remade-once.md) | All remakes of a clone's steps share one author. |
 | [Tables are a grid](decisions/table-grid.md) | A key goes into the cell that was pointed at, and only commands change columns. |

@@ -1,7 +1,7 @@
 # A node that starts is left alone, and long stories are not downloaded by every node
 
 Peers open no story on a starting node until it has caught up, and after a blackout a long story's laptops are sent to its homes.
-On 30 machines the last copy matched after 3.8 and 3.9 s, where it took 9.9 to 11.1 s, so **the promise of five seconds held in the last two blackouts, and the aim of three is missed**.
+On 30 machines the last copy matched after 3.8 and 3.9 s, where it took 9.9 to 11.1 s, in short runs. **But [the whole fault run](../runs/separate-machines-in-0.5.0.md#the-fault-run) still misses the five seconds**, in its hot story.
 
 ## The problem
 

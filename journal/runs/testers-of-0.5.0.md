@@ -19,9 +19,11 @@ We count their finds to see whether the number falls. The testers before these f
 | Writes, memory and returns | 3 | 2 | A tab of 0.4.0 showed no embargo where a script had set one. |
 | Import and export | 8 | 7 | A style sheet of 59 kB ended a node. |
 | Keys, delivery, backups and laptops | 4 | 3 | The upgrade silently ended a customer's pushes. |
-| The second fixes | 3 | 2 | A rebuild leaves a resumed customer's pushes ended, which is still open. |
+| The second fixes | 3 | 2 | A rebuild leaves a resumed customer's pushes ended. |
+| Later fixes to tables, the page, import, search and the wire | 4 | 4 | A copy of a crossed table went out unchecked. A correction carried an unsent sentence after "12 Mio." |
+| The work on speed | 1 | 0 | An earlier refusal made an admin's laptop ignore a purge. |
 
-So about two in three of these finds came from the fixes themselves. No tester tried the new selector code for its cost, or Firefox's clipboard.
+So about two in three of these finds came from the fixes themselves. The last five are fixed, and nobody has tried to break those fixes. No tester tried the new selector code for its cost, or Firefox's clipboard.
 
 ## Changed tests that a second reader found looser
 
@@ -31,6 +33,8 @@ So about two in three of these finds came from the fixes themselves. No tester t
 | `LateStepOracle` excused a late edit on a refilling disk. | The excuse is gone, and the product waits for its second source. |
 | `another-desk.test.ts` no longer saw a browser stop for a copy that differs. | A new test sees that, with a reply that it alters. Nobody else has read it. |
 | `NinjsReaderTest` lost its case of an unknown property. | It is back. |
+| One case of `DisputeTest` waits for its scene's quarantine, and not for 300 ms. | It stays so. The scene now takes up to 320 ms to set, and the case's claim comes after that. |
+| `EvenCrowdsTest`, which is new, came to allow 1% of late moves. | It stays so, since a crowd's nodes go on evening out a few laptops. It would miss a slow, endless bounce. |
 
 `MemoryTurnsTest` excuses watchers that a quota has refused, which was added after it had failed. That has had no second reader.
 
@@ -45,4 +49,4 @@ So about two in three of these finds came from the fixes themselves. No tester t
 | 10 crowds of 150 on 9 nodes | 56.0, 91.3, 92.2 | 70.5, 89.6 |
 
 The times are too scattered to show a change. Messages and bytes are the same, and garbage is within 1%.
-[A catch-up of short stories](../decisions/versions-before-bytes.md) has become about twice as slow.
+[A catch-up of short stories](../decisions/versions-before-bytes.md) became about twice as slow, until [the audit waited for a starting node](../decisions/head-start.md).

@@ -2,7 +2,7 @@
 
 We built a rule that sends laptops away from a node that alone is slow, and a bound on such a node's gap. On three nodes they cut the saved p99 from 1,522 ms to 97, but **on 30 machines under ten desks they raised it from 1,457 ms to 2,445**, so we took both out.
 
-[The patch](leaving-a-slow-node.patch) has both, with their tests and docs. [A second patch](leaving-a-slow-node-gap-only.patch) has the bound alone. Both apply to 3739c673. [A later design](../decisions/leaving-a-slow-node.md) was kept.
+[A later design](../decisions/leaving-a-slow-node.md) is in the product. [The patch](leaving-a-slow-node.patch) has both, with their tests and docs. [A second patch](leaving-a-slow-node-gap-only.patch) has the bound alone. Both apply to 3739c673. [A later design](../decisions/leaving-a-slow-node.md) was kept.
 
 ## The problem
 
