@@ -1,5 +1,7 @@
 # Ten desks and blackouts on 30 machines, on the way to 0.5.0
 
+Under ten desks the seen p99 fell from between 271 and 989 ms to between 163 and 261, and the saved p99 from between 132 and 173 to between 85 and 154. **That is still two and a half to five times the limit, and the aim of twice is missed.**
+**So are the five seconds** after a blackout, in the hot story, and five desks on one machine have become slower.
 
 One machine of 32 cores drives five desks at most, has no network, and gives nine nodes too few triples for a crowd to choose among. So these questions need separate machines.
 
@@ -18,6 +20,20 @@ The machines are virtual, their network is a tunnel that uses their own cores, a
 Each run is `bench election --case desks --warm-up 60 --seconds 120`, with stories of full size, default settings and checked texts. One build's laptops drove both, and the new nodes were 9671039d.
 Times are in ms. Saved is the worse of the hot and the other stories, and seen is the hot stories'. The limits are the run's own bare probes, [counted as before](where-the-time-goes.md#the-time-and-the-limit).
 
+| Seed | Nodes | Saved p50 | Its limit | Saved p99 | Its limit | Seen p99 | Its limit | Worst save | Partial lists | Most withheld, % |
+| --- | --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 7111 | 0.4.0 | 37 | 11 | 132 | 27 | 320 | 81 | 565 | 0 | 10 |
+| 7111 | New | 28 | 10 | 85 | 23 | 163 | 62 | 362 | 1 | 9 |
+| 7112 | 0.4.0 | 31 | 11 | 150 | 24 | 271 | 73 | 1,261 | 5 | 9 |
+| 7112 | New | 34 | 10 | 143 | 34 | 241 | 97 | 974 | 6 | 26 |
+| 7113\* | 0.4.0 | 37 | 13 | 173 | 84 | 989 | 186 | 1,650 | 5 | 15 |
+| 7113 | New | 38 | 11 | 154 | 34 | 261 | 99 | 957 | 2 | 30 |
+| 7114\* | 0.4.0, one held to half | 40 | 12 | 334 | 67 | 1,270 | 160 | 1,795 | 2 | 21 |
+| 7114 | New, one held to half | 41 | 11 | 187 | 50 | 425 | 121 | 966 | 2 | 21 |
+
+A star marks a void run. The typical save's limit is 1.6 times the probe's median, as it was then. The last column is the node whose host withheld most. [The results](../../trials/results/separate-machines-in-0.5.0) have every run's JSON.
+No run had a refusal or a failed list. The seen p99 and the worst save were better in every pair, and the typical save in only the first. In the second pair the hot stories' saved p99 was worse, at 131 ms against 98.
+The last pair had stories of 200,000 characters and lasted 90 s. The held node gave up half of its share and three quarters of its keys, and was not among the three slowest. Nor was it in 0.4.0's run, so that pair shows less than it was meant to.
 
 ## Where the time goes
 
@@ -147,7 +163,7 @@ At twenty desks every core thread ran for two thirds of the time and waited for 
 
 ## One quiet machine
 
-The two releases took turns on 32 cores, three times. The new nodes were 9671039d for five desks, and 68b18afd for the rest. A star marks a void run.
+The two releases took turns on 32 cores, three times. The new nodes were 9671039d for five desks and where a row says so, and otherwise 68b18afd. A star marks a void run.
 
 | ms | 0.4.0 | New |
 | --- | --- | --- |
@@ -164,7 +180,11 @@ The two releases took turns on 32 cores, three times. The new nodes were 9671039
 | `saturation` at four times the load: the worst hold or kill | 2,120, 1,694, 1,921 | 1,573, 1,907, 1,573 |
 | The longest until a key is saved or its typist is told | 2,830, 2,342, 3,118 | 2,131, 1,864, 1,963 |
 | `reconnect`: fifty backlogs are saved | 2,432\*, 2,475\*, 2,310 | 2,274\*, 3,137, 2,450\* |
-**Five desks and a rack's kill are worse in every pair, and we have not found why.** The release's earlier fixes are in these runs too. The leads are the threefold rounds of pledges, and the audit, which saves far more stories a second than it did.
+| The rack's kill again, on 9671039d | 586, 298, 218 | 228, **549, 926** |
+| `open`, on 9671039d: the big story | Cut short, 135\*, 134\* | 137\*, 158\*, 142\* |
+| The last of 600 opens while 150 type | Cut short, 8,122\*, 7,369\* | **10,330\*, 8,561\*, 8,938\*** |
+
+**Five desks are worse in every pair, and a rack's kill in five of six. We have not found why.** The release's earlier fixes are in these runs too. The leads are the threefold rounds of pledges, and the audit, which saves far more stories a second than it did.
 
 ## What stands in the way
 
