@@ -18,7 +18,8 @@ import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
 
 /// The folder `archivings` in an operator's folder, by which an archiving outlives its cluster. It
-/// has a small [BackupFile] for each successor, with its line's orders and its first edits.
+/// has a small [BackupFile] for each successor, with its line's orders and its first edits. Each
+/// change is repeated in the [BackupPlaces].
 public record ArchivingRecords(BackupOrigin cluster) {
   private static final String SUFFIX = ".backup";
 
@@ -39,12 +40,14 @@ public record ArchivingRecords(BackupOrigin cluster) {
     save(
         orders,
         new BackupEntry(successor, edits.stream().map(it -> Batch.encode(List.of(it))).toList()));
+    repeatBesideBackups(it -> it.save(successor, orders, edits));
   }
 
   /// Records a purge, before it is ordered. A restore of any backup then repeats it.
   public void savePurge(String story, String origin) throws IOException {
     DurableFiles.createPrivateFolder(folder());
     DurableFiles.write(folder().resolve(story + PURGED), origin + "\n");
+    repeatBesideBackups(it -> it.savePurge(story, origin));
   }
 
   /// Each purged story, with the first of its line.
@@ -70,6 +73,24 @@ public record ArchivingRecords(BackupOrigin cluster) {
     for (Path draft : filesEndingIn(".part")) {
       if (draft.getFileName().toString().startsWith(story + SUFFIX + ".")) {
         Files.deleteIfExists(draft);
+      }
+    }
+    repeatBesideBackups(it -> it.dropEditsOf(story));
+  }
+
+  private interface Change {
+    void makeIn(ArchivingRecords records) throws IOException;
+  }
+
+  private void repeatBesideBackups(Change change) throws IOException {
+    for (ArchivingRecords beside : new BackupPlaces(cluster).records()) {
+      try {
+        change.makeIn(beside);
+      } catch (IOException _) {
+        // Backups are often on media that cannot be written, which must not stop a court's order.
+        System.err.printf(
+            "Cannot bring %s up to date, so a restore of that backup needs %s.%n",
+            beside.cluster.folder(), cluster.folder());
       }
     }
   }

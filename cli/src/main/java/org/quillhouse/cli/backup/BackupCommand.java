@@ -83,6 +83,7 @@ public final class BackupCommand implements Callable<Integer> {
       BackupFile.deleteOldDrafts(path);
       BackupRun.Written written = run.writeTo(path, BackupOrigin.of(folder));
       ReceiptKeysFile.write(ReceiptKeysFile.beside(written.path()), folder.secret().receiptKeys());
+      notePlace(written.path(), BackupOrigin.of(folder));
       if (!written.damaged().isEmpty()) {
         System.err.printf(
             "quillhouse: no home gives a sound copy of %s. %s has all else, and %s is as it was%n",
@@ -98,6 +99,14 @@ public final class BackupCommand implements Callable<Integer> {
       throw new SetupException("cannot write " + path, e);
     } catch (SetupException e) {
       throw new SetupException("no backup was made", e);
+    }
+  }
+
+  private static void notePlace(Path backup, BackupOrigin origin) {
+    try {
+      new BackupPlaces(origin).add(backup);
+    } catch (IOException _) {
+      // No `archive` can be run from a folder that cannot be written.
     }
   }
 

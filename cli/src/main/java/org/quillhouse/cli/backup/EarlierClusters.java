@@ -1,6 +1,7 @@
 package org.quillhouse.cli.backup;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.CustomerNotes;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
@@ -122,8 +124,17 @@ final class EarlierClusters {
   }
 
   /// The archivings to repeat: those of the cluster that made the backup, and of the named ones.
+  /// What is recorded beside the backup stands in for the folder that made it.
   List<ArchivingRecords> archivings() {
-    return found.stream().filter(this::isReal).map(EarlierClusters::recordsIn).toList();
+    Stream<ArchivingRecords> beside =
+        origin
+            .filter(it -> !isFound(RestoreTrail.Lead.to(it)))
+            .map(it -> new BackupPlaces(it).recordsBeside(backup))
+            .filter(it -> Files.exists(it.cluster().folder()))
+            .stream();
+    return Stream.concat(
+            beside, found.stream().filter(this::isReal).map(EarlierClusters::recordsIn))
+        .toList();
   }
 
   /// The records that those clusters have set since the backup, earliest first.

@@ -103,6 +103,8 @@ public final class RestoreCommand implements Runnable {
   /// For whoever confirms the restore.
   private final List<String> questions = new ArrayList<>();
 
+  private boolean isBesideOldCluster;
+
   @Override
   public void run() {
     var folder = new ClusterFolder(dir);
@@ -164,12 +166,15 @@ public final class RestoreCommand implements Runnable {
                   .formatted(found.moment().map(it -> it.began().toString()).orElse("its backup")));
         }
         for (Path running : earlier.stillRunning()) {
-          System.err.printf("The cluster in %s still runs.%n", running);
+          isBesideOldCluster = true;
+          System.err.printf(
+              "The cluster in %s still runs, so this one will take no laptop until you confirm it.%n",
+              running);
           askBefore(
               "Neither cluster will get what the other saves, so keep laptops and `deliver` away from one of them. Restore beside it?",
               "stop the old nodes first");
           questions.add(
-              "The cluster in %s still ran when this one was restored. Is it stopped, with nothing saved since the backup that laptops lack, or is this only a trial?"
+              "The cluster in %s still ran when this one was restored. Is it stopped, with nothing saved since the backup that laptops lack, or is this a trial that none of its laptops can reach?"
                   .formatted(running));
         }
         // The folder's own may have been used, by nodes that ran from copies. Only a new secret
@@ -226,6 +231,9 @@ public final class RestoreCommand implements Runnable {
       found.moment().ifPresent(it -> orders.putAll(WireLoss.backedUpAt(it.began())));
       if (!questions.isEmpty()) {
         orders.putAll(WireLoss.leaveToAdmin(String.join("\n", questions)));
+      }
+      if (isBesideOldCluster) {
+        orders.putAll(Revocations.barOnLaptops());
       }
       orders.putAll(WireLoss.unconfirmedIn(found.orders()));
       if (found.moment().filter(BackupMoment::isUneven).isPresent()) {

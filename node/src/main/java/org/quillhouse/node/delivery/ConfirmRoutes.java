@@ -65,7 +65,11 @@ public record ConfirmRoutes(Customers customers, Rebuilds rebuilds, InstantSourc
 
   @Override
   public Optional<String> awaitsConfirm() {
-    return Optional.of("Wire customers get only holds and kills.")
+    String laptops =
+        new Revocations(rebuilds.quorum().orders()).barsLaptops()
+            ? " Laptops wait, since the old cluster still ran at the restore."
+            : "";
+    return Optional.of("Wire customers get only holds and kills." + laptops)
         .filter(_ -> customers.loss().awaitsAdmin());
   }
 

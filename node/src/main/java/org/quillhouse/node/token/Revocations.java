@@ -12,6 +12,8 @@ public record Revocations(GossipMap orders) {
 
   private static final String REVOKED = "revoked/";
   private static final String ALL = "revoked-all";
+  private static final String LAPTOPS = "laptops-barred";
+  private static final long BARRED = 1;
 
   /// Revocations from before 0.5.0 lack it. They ended no pushes, and were also how a customer's
   /// token was replaced.
@@ -24,6 +26,21 @@ public record Revocations(GossipMap orders) {
   /// Voids every token, in place of revocations that may have been lost.
   public static Map<String, GossipMap.Entry> orderForAll(long epochSeconds) {
     return Map.of(ALL, new GossipMap.Entry(epochSeconds, ""));
+  }
+
+  /// For a cluster that is restored while the old one runs. A laptop cannot tell it from its own.
+  public static Map<String, GossipMap.Entry> barOnLaptops() {
+    return Map.of(LAPTOPS, new GossipMap.Entry(BARRED, ""));
+  }
+
+  /// The order that lifts the [#barOnLaptops], if there is one.
+  public Map<String, GossipMap.Entry> liftingOfBar() {
+    return barsLaptops() ? Map.of(LAPTOPS, new GossipMap.Entry(BARRED + 1, "")) : Map.of();
+  }
+
+  public boolean barsLaptops() {
+    GossipMap.Entry bar = orders.get(LAPTOPS);
+    return bar != null && bar.epochSeconds() == BARRED;
   }
 
   /// Just the revocations among these orders.

@@ -224,6 +224,11 @@ public final class Tokens implements Authenticator {
   }
 
   @Override
+  public boolean keepsLaptopsWaiting() {
+    return revocations != null && revocations.barsLaptops();
+  }
+
+  @Override
   public Verdict check(String token) {
     return check(token, Protocol.SOCKET_PATH);
   }

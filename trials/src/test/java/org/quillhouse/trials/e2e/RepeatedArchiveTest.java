@@ -81,8 +81,11 @@ class RepeatedArchiveTest {
     Path backup = dir.resolve("backup");
     String first = correctASuccessorAfter(backup, /* changesAfterTheBackup= */ false);
     Files.move(dir.resolve("old"), dir.resolve("lost"));
+    // The archiving is also recorded beside the backup's first place.
+    Path carriedAway = Files.move(backup, dir.resolve("carried-away"));
+    Files.move(dir.resolve("backup.keys"), dir.resolve("carried-away.keys"));
     try (var restored = small().init()) {
-      assertThat(startFrom(backup, restored)).contains("repeat any `archive`");
+      assertThat(startFrom(carriedAway, restored)).contains("repeat any `archive`");
       bringCorrectionsBack(restored, first);
 
       assertThat(run(restored, "archive budget").orThrow().strip()).isEqualTo(first);

@@ -10,6 +10,7 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.item.SignOffRecord;
+import org.quillhouse.node.token.Revocations;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -136,7 +137,9 @@ public record WireLoss(Rebuilds rebuilds) {
 
   /// Returns once that is on disks in two racks. A later loss still waits.
   public void confirm(Rebuilds.Loss loss) throws InterruptedException, CoreBusyException {
-    rebuilds.quorum().spreadInReach(Map.of(CONFIRMED, new GossipMap.Entry(loss.rebuild(), "")));
+    var confirmation = new HashMap<>(new Revocations(orders()).liftingOfBar());
+    confirmation.put(CONFIRMED, new GossipMap.Entry(loss.rebuild(), ""));
+    rebuilds.quorum().spreadInReach(confirmation);
   }
 
   private GossipMap orders() {

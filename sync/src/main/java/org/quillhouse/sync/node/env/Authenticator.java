@@ -32,6 +32,11 @@ public interface Authenticator {
     return false;
   }
 
+  /// Whether laptops must wait for an admin, since this may be only a trial copy of their cluster.
+  default boolean keepsLaptopsWaiting() {
+    return false;
+  }
+
   /// Checks the token of an HTTP request, which may also be good for its `path` alone.
   default Verdict check(String token, String path) {
     return check(token);

@@ -608,8 +608,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     closeFor(DENIED_MILLIS);
   }
 
-  /// Ends the subscription, since the story or the laptop's list waits for an admin (R21).
-  void keepWaiting() {
+  /// Ends the subscription, since the cluster, the story or the laptop's list waits for an admin.
+  public void keepWaiting() {
     refuse(true, AccessPolicy.AwaitsConfirm.REASON);
     deny(false);
   }
