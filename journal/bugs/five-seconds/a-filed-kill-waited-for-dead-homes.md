@@ -14,5 +14,5 @@
 **A tester of the fix found two gaps**, on nine real nodes. A poll read a volume's copies only as it passed over that volume, so a kill whose own homes were out just then still waited.
 Each poll now reads them for the volumes that its cursor names (`alsoIfItsOwnHomesWereOutJustThen`).
 
-**Still open.** The kill waits if the copy's homes are down too, were down when it was filed, or are no longer the same after a move. `aFiledKillIsListedThoughTheHomesOfItsCopyDieToo` is expected to fail.
-A copy on the story's own homes would cure the first two, but a poll in an outage would then read one list from each set of homes.
+**The kill still waited if the copy's homes were down too.** The copy is now on the story's own homes, without which no kill can be listed anyway (`aFiledKillIsListedThoughTheHomesOfItsCopyDieToo`).
+A poll that cannot read a volume reads one list from each set of homes, side by side: ten at 30 nodes, where it read one. A copy is not found if its story's shard has moved since.

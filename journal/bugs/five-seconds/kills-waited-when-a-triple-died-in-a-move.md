@@ -1,11 +1,20 @@
-# Kills waited when a triple died while shards were moving (open)
+# Kills waited when a triple died while shards were moving
 
 **Found by** the [independent check](../../runs/promise-checks.md#seeds-6101-to-6103-at-3edabaf1), once, at seed 6103.
 
 **How it showed.** Four kills took 5.4 to 17.7 s to reach the feed. A node had got back only 493 of its 512 shards when the other triple died.
 
-**Cause.** Not confirmed. We think that a volume of the feed was in one of the other 19 shards.
+**Cause.** The other 19 shards had two homes left, whose witnesses were dead. Such homes answer heartbeats and reads of an empty story, so they counted as in reach, but they save nothing.
+With the feed's volume there, each kill waited for its write to time out before it tried a spare lane. That write then stayed unsaved, so every read of the volume timed out too, and each poll waited for those before it gave what the spare lane had.
+We inferred this from that run's logs and the code. That very run was not repeated.
 
-**Fix.** None was tried.
+**Fix.** While some set of homes lacks a node and another is whole, a kill waits for no timeout.
 
-**Tests.** None. It has not been staged again.
+- A hold or a kill that is not filed within 250 ms is also filed in a spare lane that has all its homes.
+- A poll that is slow looks at the spare lanes every 100 ms. If they have a hold or a kill, it answers with those at once, says `more`, and counts the main lane as delayed.
+
+We did not have slow reads give up, since homes that are only slow would then never be read. Nor did we probe by writing, which would store something at every failure.
+
+**A wrong first version** let any slow poll be overtaken, and counted nothing as delayed. `WireWithoutATripleTest` caught it on a cold node.
+
+**Test.** `FeedLanesTest.aKillWaitsForNoTimeoutAtHomesThatAnswerAndCannotSave`, in which such homes never answer at all.

@@ -8,4 +8,4 @@
 
 **Fix.** None. A higher bound only moves it. Each customer needs a stored list of its own, which is a new format.
 
-**Tests.** `OutboxTest.andPastNineItems…` is expected to fail.
+**Tests.** `OutboxTest.theSavedPlaceMovesPastNineItems…` is expected to fail.

@@ -114,7 +114,7 @@ public record PushPermits(SignOffStore store, Feed feed) {
     Map<String, List<SavedClaim>> othersById = othersById(claim, claims);
     var left = new ArrayList<>(records.byName().values());
     var overtakers = new ArrayList<FeedRoutes.Push>();
-    for (String id : laterThan(claim.id(), signOffs)) {
+    for (String id : signOffs.outAfterWithStandIns(claim.id())) {
       List<SavedClaim> others = othersById.get(id);
       if (others != null && !left.isEmpty()) {
         Entitlement later = records.entitlementTo(id, signOffs);
@@ -144,7 +144,7 @@ public record PushPermits(SignOffStore store, Feed feed) {
       CustomerRecords records) {
     Map<String, List<SavedClaim>> othersById = othersById(claim, claims);
     Rebuilds.Loss loss = store.lastLossOf(claim.story());
-    for (String id : laterThan(claim.id(), signOffs)) {
+    for (String id : signOffs.outAfterWithStandIns(claim.id())) {
       if (owed.isEmpty()) {
         return;
       }
@@ -167,7 +167,7 @@ public record PushPermits(SignOffStore store, Feed feed) {
         namesOf(
             records.pushed().stream().filter(it -> !records.isConfirmed() || owed.hasIncluded(it)));
     var next = new ArrayList<FeedRoutes.Push>();
-    for (String id : laterThan(owed.signOff().id(), signOffs).reversed()) {
+    for (String id : signOffs.outAfterWithStandIns(owed.signOff().id()).reversed()) {
       if (left.isEmpty()) {
         break;
       }
@@ -179,11 +179,6 @@ public record PushPermits(SignOffStore store, Feed feed) {
       }
     }
     return next;
-  }
-
-  /// The highest revision first.
-  private static List<String> laterThan(String id, SignOffs signOffs) {
-    return signOffs.outAfter(id).stream().flatMap(signOffs::withStandIn).toList();
   }
 
   private static Set<String> namesOf(Stream<Customer> customers) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
@@ -27,8 +28,9 @@ import org.quillhouse.node.net.peer.GossipMap;
 ///
 /// A disk that was away at a rebuild may bring back sign-offs that were given up, to places in the
 /// feed that cursors have passed. Its node notices that as it hears of the rebuild, and records its
-/// *absence*. It begins one rebuild of its own then, which closes the wire, and another when the
-/// cluster has what the disk brought. Those two give nothing up. Any thread may call this.
+/// *absence*. It begins one rebuild of its own then, and another when the cluster has what the disk
+/// brought. Those two give nothing up, so holds and kills go on meanwhile. Any thread may call
+/// this.
 public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock) {
   /// Comes before every rebuild.
   public static final long NONE = 0;
@@ -234,16 +236,43 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
   }
 
   public boolean isFeedRepairedAfter(long rebuild) {
-    return numberAt(FEED_REPAIRED) >= rebuild;
+    return lastRepaired() >= rebuild;
+  }
+
+  /// The latest rebuild after which the feed has been repaired.
+  public long lastRepaired() {
+    return numberAt(FEED_REPAIRED);
+  }
+
+  public boolean isRepairPending() {
+    return !isFeedRepairedAfter(latest());
+  }
+
+  /// Throws a 503 unless the wire still has all that it had when it was repaired after `repaired`.
+  /// Returned disks may have added to it.
+  public void checkNothingLostSince(long repaired) {
+    boolean isLost =
+        latest() > repaired
+            && (repaired == NONE
+                || Stream.of(SHARDS, TRUSTED)
+                    .flatMap(it -> quorum.orders().under(it).values().stream())
+                    .anyMatch(it -> it.epochSeconds() > repaired));
+    if (isLost) {
+      throw underRepair();
+    }
   }
 
   /// Throws a 503 unless `rebuild` is still the latest, and the feed has been repaired since.
   public void checkRepairedAfter(long rebuild) {
     if (rebuild != latest() || !isFeedRepairedAfter(rebuild)) {
-      throw HttpProblem.notNow(
-          "Shards have been rebuilt, and the sign-offs are being checked against each other."
-              + " That needs two homes of every shard.");
+      throw underRepair();
     }
+  }
+
+  private static HttpProblem underRepair() {
+    return HttpProblem.notNow(
+        "Shards have been rebuilt, and the sign-offs are being checked against each other."
+            + " That needs two homes of every shard.");
   }
 
   /// @param leftOut the internal stories that stay closed

@@ -19,6 +19,7 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.Rebuilds;
+import org.quillhouse.node.signoff.customer.WireLoss;
 import org.quillhouse.node.signoff.feed.FeedLanes;
 import org.quillhouse.node.signoff.feed.SignOffStore;
 import org.quillhouse.sync.Names;
@@ -143,6 +144,12 @@ record CoreSignOffStore(
   }
 
   @Override
+  public boolean hasAllHomesInReach(String story) throws InterruptedException, CoreBusyException {
+    return core.ask(() ->
+        node.isReady() && node.placementOf(story).names().stream().allMatch(node::isReachable));
+  }
+
+  @Override
   public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
     try {
       ReadResult<List<Edit.SignOff>> result =
@@ -194,6 +201,11 @@ record CoreSignOffStore(
   @Override
   public Rebuilds.Loss lastLossOf(String story) {
     return rebuilds.lastLossIn(node.sharding().of(story));
+  }
+
+  @Override
+  public Optional<Rebuilds.Loss> unconfirmedLoss() {
+    return Optional.of(new WireLoss(rebuilds)).filter(WireLoss::awaitsAdmin).map(WireLoss::last);
   }
 
   @Override

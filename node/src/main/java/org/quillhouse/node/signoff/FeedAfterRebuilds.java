@@ -30,10 +30,11 @@ import org.quillhouse.text.edit.Edit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Keeps the wire right across [Rebuilds]. Each rebuild gets a new [Feed], so nothing that a node
-/// remembered outlasts it. That answers 503 until some node has run a [FeedRepair], since a story
-/// may have lost a kill that the feed log still has. A story whose sign-offs do not load is left
-/// out, and only that one goes on answering 503.
+/// Keeps the wire right across [Rebuilds]. Each [FeedRepair] ends with a new [Feed], so nothing
+/// that a node remembered outlasts it. After a loss the old one answers 503 until then, since a
+/// story may have lost a kill that the feed log still has. A returned disk only adds to the wire,
+/// so its repair runs while that is in use. A story whose sign-offs do not load is left out, and
+/// only that one goes on answering 503.
 ///
 /// The node that began the rebuild runs the repair, and so does any node that cannot reach that
 /// one. Any thread may call this.
@@ -50,7 +51,7 @@ public final class FeedAfterRebuilds {
   /// More than this is an outage, which the repair waits for.
   private static final int MAX_LEFT_OUT = 16;
 
-  /// The feed as it is after `rebuild`, and until the next.
+  /// The feed as it is from the repair after `rebuild` until the next repair ends.
   public record Current(long rebuild, SignOffStore store, Feed feed) {}
 
   /// Another node has finished this repair, or a later rebuild needs one of its own.
@@ -65,6 +66,7 @@ public final class FeedAfterRebuilds {
   private final ReturnedDisk returnedDisk;
   private final Rebuilds rebuilds;
   private Current current;
+  private long lastSeenRebuild = Rebuilds.NONE;
   private volatile long silentSetsOfHomes;
 
   public FeedAfterRebuilds(
@@ -115,12 +117,21 @@ public final class FeedAfterRebuilds {
 
   public synchronized Current current() {
     long rebuild = rebuilds.latest();
-    if (rebuild != current.rebuild()) {
-      current = feedAfter(rebuild);
+    if (rebuild != lastSeenRebuild) {
+      lastSeenRebuild = rebuild;
       returnedDisk.settleIfAbsent();
       core.chores().start("repairing the feed", RETRY_TIME, () -> repairAfter(rebuild));
     }
+    long repaired = rebuilds.lastRepaired();
+    if (repaired != current.rebuild()) {
+      current = feedAfter(repaired);
+    }
     return current;
+  }
+
+  /// Whether a returned disk may have brought sign-offs that a page of this feed has passed over.
+  boolean mayLackSome(Current feed) {
+    return rebuilds.latest() > feed.rebuild();
   }
 
   private Current feedAfter(long rebuild) {
@@ -134,7 +145,7 @@ public final class FeedAfterRebuilds {
     if (given.rebuild() >= now.rebuild()) {
       return given.cursor();
     }
-    rebuilds.checkRepairedAfter(now.rebuild());
+    rebuilds.checkNothingLostSince(now.rebuild());
     return given.cursor().backTo(rebuilds.firstVolumeChangedAfter(given.rebuild()));
   }
 
@@ -237,6 +248,11 @@ public final class FeedAfterRebuilds {
     }
 
     @Override
+    public boolean hasAllHomesInReach(String story) throws InterruptedException, CoreBusyException {
+      return store.hasAllHomesInReach(story);
+    }
+
+    @Override
     public HeapBudget heapBudget() {
       return store.heapBudget();
     }
@@ -262,12 +278,17 @@ public final class FeedAfterRebuilds {
     }
 
     @Override
+    public Optional<Rebuilds.Loss> unconfirmedLoss() {
+      return store.unconfirmedLoss();
+    }
+
+    @Override
     public void announce(String story) {
       store.announce(story);
     }
   }
 
-  /// Serves only between the repair after one rebuild and the next rebuild.
+  /// Serves only between the repair after one rebuild and the next loss.
   private final class GatedStore extends WrappedStore {
     private final long rebuild;
 
@@ -281,6 +302,10 @@ public final class FeedAfterRebuilds {
       List<Edit.SignOff> edits = store.read(story);
       // A node that was away may have heard of a rebuild only in the course of that read.
       checkOpen(story);
+      if (rebuilds.isRepairPending()
+          && FeedRepair.hasOfferToVoid(story, edits, store.lastLossOf(story))) {
+        throw HttpProblem.notNow("This story's sign-offs are being checked after a disk's return.");
+      }
       return edits;
     }
 
@@ -290,7 +315,7 @@ public final class FeedAfterRebuilds {
     }
 
     private void checkOpen(String story) {
-      rebuilds.checkRepairedAfter(rebuild);
+      rebuilds.checkNothingLostSince(rebuild);
       if (rebuilds.isLeftOut(story)) {
         throw HttpProblem.notNow(
             "This story's sign-offs could not be checked after the rebuilding of shards.");

@@ -217,8 +217,9 @@ public final class FeedRoutes implements Feature {
           default -> feeds.resume(cursors.check(given, current.feed()), current);
         };
     Feed.Page page = current.feed().after(cursor, readership.apply(current.feed()), now);
+    int delayed = page.delayed() + (feeds.mayLackSome(current) ? Feed.UNKNOWN_ITEMS : 0);
     return new Feed.Page(
-        page.items(), cursors.sign(page.cursor(), current.rebuild()), page.more(), page.delayed());
+        page.items(), cursors.sign(page.cursor(), current.rebuild()), page.more(), delayed);
   }
 
   private static long numberIn(ApiRequest request, String name) {

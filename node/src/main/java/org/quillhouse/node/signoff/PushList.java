@@ -55,7 +55,7 @@ public record PushList(Map<String, SignOffs> ledgers, CustomerRecords records, I
   private Stream<Push> pushesOf(SignOffSummary item) {
     SignOffs signOffs = ledgerOf(item);
     return signOffs
-        .withStandIn(item.id())
+        .withStandIns(item.id())
         .map(id -> records.entitlementTo(id, signOffs))
         .filter(it -> !it.isForNobody())
         .map(it -> Push.of(it.signOff(), mayBeOwed(it)));

@@ -21,8 +21,8 @@ final class ReturnedDisk {
   private static final Logger LOG = LoggerFactory.getLogger(ReturnedDisk.class);
   private static final Duration RETRY_TIME = Duration.ofMillis(500);
 
-  /// The wire is closed meanwhile. After this it is repaired with what has come back so far, since
-  /// a handover can wait for as long as a home is down.
+  /// Customers get no words meanwhile. After this it is repaired with what has come back so far,
+  /// since a handover can wait for as long as a home is down.
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
 
   private final ClusterListing listing;

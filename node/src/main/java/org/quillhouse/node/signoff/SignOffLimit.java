@@ -55,7 +55,7 @@ record SignOffLimit(long wordsWeight, long keptWeight) {
           request.kind().hasWords() ? 422 : 413,
           "This story has so many sign-offs that its live items can only be held or killed."
               + " Send more words from a new story.");
-    } else if (signOffs.weight() < 7 * wordsWeight / 2) {
+    } else if (!isFull(signOffs)) {
       return;
     }
     // Each character of a short reason may be escaped once.
@@ -67,6 +67,11 @@ record SignOffLimit(long wordsWeight, long keptWeight) {
           "This story has room only for kills whose reason is at most %d characters."
               .formatted(SHORT_REASON_LENGTH));
     }
+  }
+
+  /// Whether it has room only for kills with short reasons.
+  boolean isFull(SignOffs signOffs) {
+    return signOffs.weight() >= 7 * wordsWeight / 2;
   }
 
   /// Refusals are entries too. They have a quarter as much room as words, of which a user may take

@@ -396,7 +396,7 @@ public final class SignOffRoutes implements Feature {
   /// Returns whether the caller gets it only [bare][SignOffRecord#bare].
   private boolean checkBought(ApiRequest request, SignOffRecord signOff, SignOffs signOffs)
       throws InterruptedException, CoreBusyException {
-    if (StandInHold.standsInFor(signOff.id()).isPresent()) {
+    if (StandInHold.isDerived(signOff.id())) {
       // Whoever was listed it can fetch it, though they have bought the item since.
       if (!signOffs.isItemOlderThan(signOff.id(), customers.loss().last())) {
         throw CustomerAccess.notFound();
@@ -412,7 +412,7 @@ public final class SignOffRoutes implements Feature {
           throw HttpProblem.notNow(
               customers.loss().awaitsAdmin()
                   ? "After a restore or a rebuild, words wait until an admin has confirmed the wire."
-                  : "The customers' records are out of reach.");
+                  : "The customers' records are out of reach, or the wire is being repaired.");
     };
   }
 }

@@ -67,7 +67,8 @@ record Signing(
   private SignOffs decide(SignOffs known, String key, Attempt attempt)
       throws InterruptedException, CoreBusyException {
     try {
-      return publisher.publish(known, prepare(known, attempt), clock.instant());
+      return publisher.publish(
+          known, prepare(known, attempt), limit.isFull(known), clock.instant());
     } catch (HttpProblem problem) {
       if (problem.status() != 403 && problem.status() != 422) {
         throw problem;
@@ -127,13 +128,15 @@ record Signing(
     VersionedText.Range proof = attempt.source.prove(words);
     request.addTakeTo(
         proof, known, attempt.draft, request.beginsTake(proof) ? leastTake(known, attempt) : 0);
+    // Words that must wait jump even after another shard's loss, to leave room for an InterimHold.
+    Rebuilds.Loss loss = store.unconfirmedLoss().orElseGet(() -> store.lastLossOf(known.story()));
     SignOffRecord signOff =
         request.toRecord(
             attempt.user,
             attempt.draft,
             known,
             proof,
-            publisher.rulesFor(known, clock.instant()),
+            new WireRules(loss, clock.instant()),
             rebuild);
     // The record is kept in its ledger, and twice in the feed log.
     List<String> bodies = Stream.of(proof.text(), proof.html()).filter(Objects::nonNull).toList();

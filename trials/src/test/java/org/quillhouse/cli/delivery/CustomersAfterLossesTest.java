@@ -43,8 +43,8 @@ import org.quillhouse.text.edit.Edit;
 ///
 /// - No customer gets words before that confirmation, or ever gets words that it has not bought.
 /// - One that has caught up uses no words that the ledger has stopped, even before the
-///   confirmation.
-/// - In the end none uses words that were killed, held or corrected.
+///   confirmation, and none that were corrected since the last loss.
+/// - In the end none uses words that were killed, held or corrected, or waits for a correction.
 ///
 /// `-Dseeds=N` plays more seeds.
 class CustomersAfterLossesTest {
@@ -105,6 +105,9 @@ class CustomersAfterLossesTest {
     /// The ids of the lost corrections that an editor has seen to.
     private final Set<String> repeated = new HashSet<>();
 
+    /// By uri, the revision of the last correction since the last loss.
+    private final Map<String, Integer> correctedAtSinceLoss = new HashMap<>();
+
     Run(int seed) {
       random = new SplittableRandom(seed);
       NAMES.forEach(name -> customers.put(name, new ModelCustomer()));
@@ -125,6 +128,9 @@ class CustomersAfterLossesTest {
         serve(name);
         signed.forEach((uri, all) ->
             customer(name).wordsOf(uri).ifPresent(words -> checkIsUsable(name, words, all)));
+        correctedAtSinceLoss.keySet().stream()
+            .filter(uri -> customer(name).standsOn(uri, "-wait"))
+            .forEach(_ -> findings.add(name + " ends waiting for a correction"));
       }
     }
 
@@ -164,6 +170,9 @@ class CustomersAfterLossesTest {
       ask.fields.put("desk", pick(DESKS));
       SignOffSummary signOff = wire.sign(ask);
       signed.computeIfAbsent(signOff.uri(), _ -> new ArrayList<>()).add(signOff);
+      if (signOff.kind() == CORRECTION) {
+        correctedAtSinceLoss.put(signOff.uri(), signOff.revision());
+      }
       notePurchases();
     }
 
@@ -234,6 +243,9 @@ class CustomersAfterLossesTest {
             && used.get().revision() < latestOf(uri).orElseThrow().revision()) {
           findings.add(name + " has caught up without a stop");
         }
+        if (used.isPresent() && used.get().revision() < correctedAtSinceLoss.getOrDefault(uri, 0)) {
+          findings.add(name + " has caught up, and uses corrected words");
+        }
       }
     }
 
@@ -286,6 +298,7 @@ class CustomersAfterLossesTest {
     private void lose(Stored old) throws Exception {
       tick();
       awaitsAdmin = true;
+      correctedAtSinceLoss.clear();
       deliverer = Optional.empty();
       boolean isRestore = random.nextBoolean();
       records = isRestore || random.nextBoolean() ? old.records : records;
@@ -320,6 +333,7 @@ class CustomersAfterLossesTest {
         step.run();
       }
       awaitsAdmin = false;
+      wire.confirm();
     }
 
     private void repeatRecords() {

@@ -18,6 +18,13 @@ final class ModelCustomer {
         item.uri(), item, BinaryOperator.maxBy(Comparator.comparingInt(SignOffSummary::revision)));
   }
 
+  /// Whether the id of what stands of this item ends so.
+  boolean standsOn(String uri, String suffix) {
+    return Optional.ofNullable(standing.get(uri))
+        .filter(it -> it.id().endsWith(suffix))
+        .isPresent();
+  }
+
   /// The words of this item that it is using.
   Optional<SignOffSummary> wordsOf(String uri) {
     return Optional.ofNullable(standing.get(uri)).filter(it -> it.kind().hasWords());

@@ -307,7 +307,7 @@ class EntitlementTest {
 
     plain.readership =
         () -> new CustomerRecords(new TreeMap<>(), true, wire.lastLoss(), true).ruleFor("plain");
-    assertThat(plain.idsAt(wire.now)).containsExactly(kill.id());
+    assertThat(plain.idsAt(wire.now)).containsExactly(kill.id(), correction.id() + "-wait");
     assertThat(plain.delayed).isEqualTo(3);
 
     plain.readership =
@@ -318,7 +318,6 @@ class EntitlementTest {
   }
 
   @Test
-  @KnownBug("what stops the wrong words")
   void aCorrectionBeforeConfirmStopsTheWrongWords() {
     SignOffSummary wrong = sign(wire.release("toll"), "world");
     FakeWire.Customer plain = wire.customer();
@@ -331,6 +330,55 @@ class EntitlementTest {
     assertThat(plain.poll())
         .as("what stops the wrong words")
         .anyMatch(it -> it.uri().equals(wrong.uri()) && it.revision() > wrong.revision());
+    assertThat(plain.poll()).as("repeats, which would end every wait at once").isEmpty();
+  }
+
+  @Test
+  void allThatWaitedForConfirmOutranksTheOneHoldThatCameMeanwhile() {
+    SignOffSummary wrong = sign(wire.release("toll"), "world");
+    FakeWire.Customer plain = wire.customer();
+    plain.poll();
+    loseOnlyTheRecords();
+    SignOffSummary update = sign(wire.next(SignOffKind.UPDATE, wrong), "world");
+    SignOffSummary first = sign(wire.next(SignOffKind.CORRECTION, update), "world");
+    SignOffSummary second = sign(wire.next(SignOffKind.CORRECTION, first), "world");
+
+    plain.readership = plainReader(true);
+    assertThat(plain.poll())
+        .singleElement()
+        .satisfies(hold -> {
+          assertThat(hold.kind()).isEqualTo(SignOffKind.HOLD);
+          assertThat(hold.fields()).isEmpty();
+          assertThat(hold.revision()).isStrictlyBetween(wrong.revision(), update.revision());
+          assertThat(wire.fetch("toll", hold.id())).isEqualTo(200);
+        });
+
+    plain.readership = plainReader(false);
+    assertThat(plain.idsAt(wire.now)).containsExactly(update.id(), first.id(), second.id());
+  }
+
+  @Test
+  void aKillWhoseStoryWasBrieflyUnreadableDoesNotWaitBehindWordsThatWaitForConfirm() {
+    SignOffSummary libel = sign(wire.release("libel"), "world");
+    FakeWire.Customer plain = wire.customer();
+    plain.poll();
+    loseOnlyTheRecords();
+    plain.readership = plainReader(true);
+    for (int i = 0; i < 60; i++) {
+      sign(wire.release("result-" + i), "sport");
+    }
+    SignOffSummary kill = wire.sign(wire.next(SignOffKind.KILL, libel));
+    wire.isDown = it -> it.endsWith("@libel");
+    assertThat(plain.poll()).isEmpty();
+
+    wire.isDown = _ -> false;
+
+    assertThat(plain.idsAt(wire.now)).containsExactly(kill.id());
+  }
+
+  private Readership plainReader(boolean awaitsAdmin) {
+    return () ->
+        new CustomerRecords(new TreeMap<>(), true, wire.lastLoss(), awaitsAdmin).ruleFor("plain");
   }
 
   private void loseOnlyTheRecords() {

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -183,11 +184,19 @@ public final class FakeWire {
     }
 
     @Override
+    public boolean hasAllHomesInReach(String story) {
+      return !isDown.test(story) && !lacksAHome.test(story);
+    }
+
+    @Override
     public List<String> emptyStoryOnEachSetOfHomes() {
       var byTriple = new TreeMap<String, String>();
       IntStream.range(0, 64)
           .mapToObj(i -> "_probe." + i)
           .forEach(it -> byTriple.putIfAbsent(tripleOf.apply(it), it));
+      synchronized (stories) {
+        stories.keySet().forEach(it -> byTriple.putIfAbsent(tripleOf.apply(it), it));
+      }
       return List.copyOf(byTriple.values());
     }
 
@@ -218,12 +227,18 @@ public final class FakeWire {
     }
 
     @Override
+    public Optional<Rebuilds.Loss> unconfirmedLoss() {
+      return Optional.of(lastLoss).filter(it -> !it.equals(confirmed));
+    }
+
+    @Override
     public void chargeStory(String user, int characters) {}
 
     @Override
     public void announce(String story) {}
 
     private void checkIsUp(String story) {
+      beforeUse.accept(story);
       if (isDown.test(story)) {
         throw HttpProblem.notNow("two homes are down");
       }
@@ -272,6 +287,11 @@ public final class FakeWire {
   public final Set<String> archived = ConcurrentHashMap.newKeySet();
   public Instant now = NOON;
   public Predicate<String> isDown = _ -> false;
+  public Predicate<String> lacksAHome = _ -> false;
+
+  /// Gets the story before each read and write, which it may hold up.
+  public Consumer<String> beforeUse = _ -> {};
+
   public Function<String, String> tripleOf = _ -> "the only triple";
   public final Set<Integer> lanes = ConcurrentHashMap.newKeySet();
 
@@ -286,6 +306,7 @@ public final class FakeWire {
   private final Map<String, Rebuilds.Loss> lastLosses = new HashMap<>();
   private Rebuilds.Loss restored = Rebuilds.Loss.NEVER;
   private Rebuilds.Loss lastLoss = Rebuilds.Loss.NEVER;
+  private Rebuilds.Loss confirmed = Rebuilds.Loss.NEVER;
   private long rebuild;
   private int asks;
 
@@ -342,6 +363,10 @@ public final class FakeWire {
   /// In any shard.
   public Rebuilds.Loss lastLoss() {
     return lastLoss;
+  }
+
+  public void confirm() {
+    confirmed = lastLoss;
   }
 
   /// All that is stored, as a disk or a backup has it.

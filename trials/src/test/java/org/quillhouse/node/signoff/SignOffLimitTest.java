@@ -17,7 +17,6 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.text.history.History;
-import org.quillhouse.trials.KnownBug;
 
 /// An editor who signs off as much as one story will take. `SignOffFloodTest` has real nodes.
 class SignOffLimitTest {
@@ -168,7 +167,6 @@ class SignOffLimitTest {
   }
 
   @Test
-  @KnownBug("the bytes of the story's sign-offs")
   void aFullStoryLoadsThoughThirtyNodesRaceForEachOfItsKills() {
     List<String> items = fillWithReleases("");
     items.forEach(item -> sign(SignOffKind.HOLD, item, "", "\1".repeat(2_000)));

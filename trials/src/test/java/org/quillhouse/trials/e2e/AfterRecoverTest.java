@@ -24,6 +24,7 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Folders;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.JsonNode;
 
 /// One home of a triple is down while people work, and then the other two lose their disks. The
 /// other triple runs throughout, and so remembers what `cluster recover` gives up.
@@ -169,15 +170,51 @@ final class AfterRecoverTest {
       cluster.start(first);
 
       eventually(() -> assertThat(ids(desk.signOffs(first, "libel"))).contains(kill));
-      var got = new ArrayList<>(desk.poll(first));
+      var got = new ArrayList<>(desk.pollPastRepair(first));
       assertThat(ids(got)).as("what the customer got after the disk came back").contains(kill);
       assertThat(desk.fetch(first, "libel", update, "text").status()).isEqualTo(410);
       eventually(() -> {
-        got.addAll(desk.poll(first));
+        got.addAll(desk.pollPastRepair(first));
         assertThat(got)
             .map(it -> it.get("revision") + " " + it.get("kind").asString())
             .contains((highest + 1) + " kill");
       });
+    }
+  }
+
+  /// Two homes of the other triple are down, so the repair after the disk's return cannot end.
+  @Test
+  void aKillDoesNotWaitForTheRepairAfterADisksReturn(@TempDir Path dir) {
+    try (var cluster = LocalCluster.brief(6).start();
+        var desk = new SignOffFixture(cluster, dir)) {
+      List<Node> harmed = homesOfTheFeed(cluster);
+      Node first = harmed.getFirst();
+      Node other = harmed.getLast();
+      String id = storiesOn(cluster, first).findFirst().orElseThrow();
+      String release = desk.sign(first, id, release(desk.write(id, "Libel", Map.of())));
+      eventually(() -> assertThat(cluster.localText(other, id).body()).isEqualTo("Libel"));
+      cluster.kill(harmed);
+      cluster.copyData(first, dir.resolve("disk"));
+      loseTwoDisksAndRecover(cluster, harmed);
+      desk.poll(other);
+      List<Node> down =
+          cluster.nodes().stream().filter(it -> !harmed.contains(it)).limit(2).toList();
+      cluster.kill(down);
+
+      cluster.kill(first);
+      cluster.restoreData(first, dir.resolve("disk"));
+      cluster.start(first);
+      String inventory = "/api/backup/shards/" + Shards.DEFAULT.of(id);
+      eventually(
+          () -> assertThat(cluster.get(other, inventory).join().body()).contains("being checked"));
+      assertThat(desk.statusOfText(other, id, release)).as("words, meanwhile").isEqualTo(503);
+      String kill = desk.sign(other, id, request("kill").put("follows", release));
+
+      var got = new ArrayList<JsonNode>();
+      assertThat(desk.readToEnd(other, got)).as("delayed items").isPositive();
+      assertThat(ids(got)).containsExactly(kill);
+      down.forEach(cluster::start);
+      assertThat(ids(desk.pollPastRepair(other))).contains(release, kill);
     }
   }
 
@@ -205,7 +242,7 @@ final class AfterRecoverTest {
       cluster.start(first);
 
       eventually(() -> assertThat(ids(desk.signOffs(first, "libel"))).contains(kill));
-      assertThat(ids(desk.poll(first))).as("what the customer got").contains(kill);
+      assertThat(ids(desk.pollPastRepair(first))).as("what the customer got").contains(kill);
     }
   }
 

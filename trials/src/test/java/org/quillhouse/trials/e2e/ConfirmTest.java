@@ -67,7 +67,12 @@ final class ConfirmTest {
 
         String kill = eve.sign("libel", "kill", libel);
         String correction = eve.sign("toll", "correction", toll);
-        eventually(() -> assertThat(herald.ids()).containsExactly(kill));
+        String interim = correction + "-wait";
+        eventually(() -> assertThat(herald.ids()).containsExactlyInAnyOrder(kill, interim));
+        assertThat(idsIn(plain.json("/wire"))).containsExactlyInAnyOrder(kill, interim);
+        assertThat(plain.json("/stories/toll/sign-offs/" + interim + "/ninjs").toString())
+            .contains("withheld")
+            .doesNotContain("Forty");
         assertThat(statusOfText(plain, "libel", libel)).as("it may be unbought").isEqualTo(503);
         assertThat(statusOfText(plain, "toll", correction)).isEqualTo(503);
         assertThat(fresh.confirm()).contains("Customers get words again.");
@@ -75,7 +80,7 @@ final class ConfirmTest {
         assertThat(statusOfText(plain, "libel", libel)).isEqualTo(410);
 
         String hold = correction + "-hold";
-        eventually(() -> assertThat(herald.ids()).containsExactlyInAnyOrder(kill, hold));
+        eventually(() -> assertThat(herald.ids()).containsExactlyInAnyOrder(kill, interim, hold));
         assertThat(idsIn(plain.json("/wire?cursor=" + first.get("cursor").asString())))
             .containsExactlyInAnyOrder(libel, toll, kill, correction);
         var buyer = userOf(fresh, "herald", "wire");

@@ -52,7 +52,7 @@ final class OpenRestoreFaultsTest {
       ApiUser.command(old, "purge", first, "--yes");
     }
     try (Stream<Path> files = Files.walk(dir)) {
-      assertThat(files.filter(it -> it.getParent().endsWith("archivings")))
+      assertThat(files.filter(it -> it.toString().contains("/archivings/")))
           .isNotEmpty()
           .allSatisfy(it -> assertThat(it).content(ISO_8859_1).doesNotContain("is Ann"));
     }
@@ -69,7 +69,8 @@ final class OpenRestoreFaultsTest {
   @KnownBug("the archived story, for a reader")
   void norFromABackupThatWasCarriedAwayBeforeTheArchiving(@TempDir Path safe) throws IOException {
     archiveAfterABackup();
-    dir = Files.move(dir.resolve("desk.backup"), safe.resolve("desk.backup")).getParent();
+    Files.move(dir.resolve("desk.backup"), safe.resolve("desk.backup"));
+    dir = safe;
     try (var fresh = LostSiteTest.small().init()) {
       restore(fresh);
 

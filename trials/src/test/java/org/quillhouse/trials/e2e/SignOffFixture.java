@@ -134,6 +134,12 @@ final class SignOffFixture implements AutoCloseable {
     return get(node, "/api/stories/" + story + "/sign-offs/" + id + "/" + form, wireToken);
   }
 
+  /// Asks once, as the customer.
+  int statusOfText(Node node, String story, String id) {
+    String path = "/api/stories/" + story + "/sign-offs/" + id + "/text";
+    return send(cluster.request(node, path), wireToken).status();
+  }
+
   List<JsonNode> signOffs(Node node, String story) {
     return json(get(node, "/api/stories/" + story + "/sign-offs"))
         .get("signOffs")
@@ -151,6 +157,13 @@ final class SignOffFixture implements AutoCloseable {
       delayed = readToEnd(node, items);
     }
     assertThat(delayed).as("items that are delayed for over five seconds").isZero();
+    return items;
+  }
+
+  /// The same, but it waits for as long as a repair may take.
+  List<JsonNode> pollPastRepair(Node node) {
+    var items = new ArrayList<JsonNode>();
+    eventually(() -> assertThat(readToEnd(node, items)).as("delayed items").isZero());
     return items;
   }
 
@@ -175,7 +188,7 @@ final class SignOffFixture implements AutoCloseable {
   }
 
   /// Returns how many items are delayed.
-  private int readToEnd(Node node, List<JsonNode> items) {
+  int readToEnd(Node node, List<JsonNode> items) {
     JsonNode page;
     do {
       page = json(get(node, "/api/wire?cursor=" + cursor, wireToken));

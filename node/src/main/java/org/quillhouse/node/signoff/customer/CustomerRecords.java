@@ -13,17 +13,27 @@ import org.quillhouse.node.signoff.item.SignOffs;
 ///   for, and was not lost. Otherwise they are the last that this node has stored.
 /// @param loss the cluster's last restore or rebuild
 /// @param awaitAdmin whether no admin has confirmed them since that
+/// @param awaitRepair whether a returned disk may have a kill that its story still lacks
 public record CustomerRecords(
     SortedMap<String, Customer> byName,
     boolean areCurrent,
     Rebuilds.Loss loss,
-    boolean awaitAdmin) {
+    boolean awaitAdmin,
+    boolean awaitRepair) {
   /// The user as whom a deliverer fetches items. Its permits say who gets them.
   public static final String DELIVERER = "(deliver)";
 
+  public CustomerRecords(
+      SortedMap<String, Customer> byName,
+      boolean areCurrent,
+      Rebuilds.Loss loss,
+      boolean awaitAdmin) {
+    this(byName, areCurrent, loss, awaitAdmin, false);
+  }
+
   /// Whether words may be given or left out by them.
   public boolean isConfirmed() {
-    return areCurrent && !awaitAdmin;
+    return areCurrent && !awaitAdmin && !awaitRepair;
   }
 
   public Entitlement entitlementTo(String id, SignOffs signOffs) {
@@ -60,7 +70,12 @@ public record CustomerRecords(
   /// Records that may be old give only holds and kills, and leave nothing out.
   public Readership.Share shareOf(String user, Entitlement entitlement) {
     Customer customer = byName.get(user);
-    if (isConfirmed() || entitlement.isForNobody()) {
+    if (entitlement.isInterimHold()) {
+      // A correction from before the loss may have reached the customer already.
+      return awaitAdmin && entitlement.includes(customer) && !entitlement.signOff().cameBefore(loss)
+          ? Readership.Share.GIVEN
+          : Readership.Share.LEFT_OUT;
+    } else if (isConfirmed() || entitlement.isForNobody()) {
       return entitlement.includes(customer) ? Readership.Share.GIVEN : Readership.Share.LEFT_OUT;
     }
     // A node that has stored no records cannot tell who has none.

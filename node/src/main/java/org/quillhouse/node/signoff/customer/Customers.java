@@ -172,7 +172,8 @@ public final class Customers {
         inForce(records),
         read.isPresent() || (records.byName.isEmpty() && !isBehind && !areAnnounced),
         last,
-        WireLoss.isAfter(last, confirmed));
+        WireLoss.isAfter(last, confirmed),
+        loss.rebuilds().isRepairPending());
   }
 
   List<String> namesWithOpenPurchases() throws InterruptedException, CoreBusyException {

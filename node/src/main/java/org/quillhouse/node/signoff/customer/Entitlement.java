@@ -3,6 +3,7 @@ package org.quillhouse.node.signoff.customer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.orders.Rebuilds;
+import org.quillhouse.node.signoff.item.InterimHold;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.StandInHold;
@@ -14,7 +15,7 @@ import org.quillhouse.node.signoff.item.StandInHold;
 ///
 /// After a loss, anybody may have had any older item. So everybody gets its holds and kills, which
 /// are [bare][SignOffRecord#bare] for those who are not known to have had it. And whoever does not
-/// get its correction gets a [StandInHold].
+/// get its correction gets a [StandInHold]. An [InterimHold] is for everybody.
 ///
 /// @param earlier the item's other words that are known to have gone out, or to be in doubt
 /// @param mayBeAnywhere whether any customer may be using the item
@@ -27,10 +28,13 @@ public record Entitlement(
   /// @param loss the cluster's last, in any shard, since the records may have been in that
   public static Entitlement to(String id, SignOffs signOffs, Rebuilds.Loss loss) {
     SignOffRecord signOff = signOffs.findWithStandIns(id).orElseThrow();
-    String words = StandInHold.standsInFor(id).orElse(null);
-    if (words != null) {
+    if (StandInHold.isDerived(id)) {
       boolean isNeeded = signOffs.isItemOlderThan(id, loss) && !signOffs.isKilled(id);
-      return new Entitlement(signOff, List.of(), isNeeded, to(words, signOffs, loss));
+      return new Entitlement(
+          signOff,
+          List.of(),
+          isNeeded,
+          StandInHold.standsInFor(id).map(it -> to(it, signOffs, loss)).orElse(null));
     }
     List<SignOffRecord> earlier = signOffs.amends(id) ? signOffs.wordsOutBefore(id) : List.of();
     boolean mayBeAnywhere =
@@ -42,8 +46,8 @@ public record Entitlement(
   ///
   /// @param customer null for a user with no record, who gets all words
   public boolean includes(@Nullable Customer customer) {
-    if (standsInFor != null) {
-      return mayBeAnywhere && !standsInFor.includes(customer);
+    if (StandInHold.isDerived(signOff.id())) {
+      return mayBeAnywhere && (standsInFor == null || !standsInFor.includes(customer));
     }
     return customer == null
         || mayBeAnywhere
@@ -67,11 +71,15 @@ public record Entitlement(
 
   /// Whether it is a hold or a kill that an editor has sent.
   boolean isStop() {
-    return !signOff.kind().hasWords() && standsInFor == null;
+    return !signOff.kind().hasWords() && !StandInHold.isDerived(signOff.id());
   }
 
-  /// Whether it is a [StandInHold] that nobody gets, whatever the records say.
+  boolean isInterimHold() {
+    return InterimHold.comesBefore(signOff.id()).isPresent();
+  }
+
+  /// Whether it is a derived hold that nobody gets, whatever the records say.
   public boolean isForNobody() {
-    return standsInFor != null && !mayBeAnywhere;
+    return StandInHold.isDerived(signOff.id()) && !mayBeAnywhere;
   }
 }

@@ -46,7 +46,7 @@ final class CursorLimit {
             it.from(),
             it.from().shortened(),
             false,
-            it.delayed() + (it.more() ? LanePoll.UNKNOWN_ITEMS : 0),
+            it.delayed() + (it.more() ? Feed.UNKNOWN_ITEMS : 0),
             it.unread());
   }
 

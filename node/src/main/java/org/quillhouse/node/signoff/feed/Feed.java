@@ -19,12 +19,17 @@ import org.quillhouse.text.edit.Edit;
 /// Lists the sign-offs that are out, so that a wire system misses none. A page has a [LanePoll] of
 /// each lane in use, and those run side by side. For any thread.
 public final class Feed {
+  /// What a part of the feed that cannot be read counts for, since nobody knows what it holds.
+  public static final int UNKNOWN_ITEMS = FeedLog.FULL_ENTRIES;
+
   /// From each lane's log, and as many again from its embargo schedule.
   static final int PAGE_ITEMS = 50;
 
   /// A reader that begins with the recent sign-offs also gets those that have been under way for
   /// this long.
   static final Duration UNDER_WAY = Duration.ofMinutes(1);
+
+  private static final Duration PATIENCE = Duration.ofMillis(100);
 
   /// A backup may lack a request that was under way, or not yet out, for about this long.
   private static final Duration RESTORE_OVERLAP = Duration.ofHours(1);
@@ -59,7 +64,7 @@ public final class Feed {
   /// Before all that is filed, or comes out of embargo, from now on, and a few earlier ones.
   public FeedCursor recent(Instant now) throws InterruptedException, CoreBusyException {
     // A lane that this node has not heard of would be read from its start.
-    var _ = new LaneSurvey(store, lanes).unheard();
+    var _ = new LaneSurvey(store, lanes).await();
     FeedLog log = lanes.get(FeedLane.MAIN).log();
     int volume = FeedLanes.unlessDown(log::open).orElse(log.knownFullBefore());
     List<Edit.SignOff> entries =
@@ -101,16 +106,61 @@ public final class Feed {
             .anyMatch(SignOffRecord::cameBeforeLedgers);
   }
 
+  /// If the page is slow in an outage, as when the main lane's homes answer and cannot save, a hold
+  /// or a kill in a spare lane goes ahead on a page of its own.
   public Page after(FeedCursor cursor, Readership readership, Instant now)
       throws InterruptedException, CoreBusyException {
-    var survey = new LaneSurvey(store, lanes);
+    var survey = new Forked<>(new LaneSurvey(store, lanes)::await);
+    var whole = new Forked<>(() -> wholePage(cursor, readership, survey, now));
+    Forked<Page> spares = null;
+    while (!whole.endsWithin(PATIENCE)) {
+      if (spares == null || spares.endsWithin(Duration.ZERO)) {
+        if (spares != null
+            && spares.join().items().stream().anyMatch(it -> !it.kind().hasWords())) {
+          return spares.join();
+        }
+        spares = new Forked<>(() -> pageOfSpares(cursor, readership, survey, now));
+      }
+    }
+    return whole.join();
+  }
+
+  private Page pageOfSpares(
+      FeedCursor cursor, Readership readership, Forked<LaneSurvey.Result> survey, Instant now)
+      throws InterruptedException, CoreBusyException {
+    var none = new Page(List.of(), cursor.encode(), true, UNKNOWN_ITEMS);
+    if (lanes.inUse().size() == 1 || lanes.wholeSpareInAnOutage().isEmpty()) {
+      return none;
+    }
+    LaneCursor main = cursor.lanes().firstEntry().getValue();
+    var unread = new LanePoll.Result(List.of(), main, main, true, main.owedCount(), List.of());
+    var polls = new TreeMap<>(Map.of(FeedLane.MAIN, new Forked<>(() -> unread)));
+    pollNewLanes(cursor, readership, survey, now, polls);
+    return FeedLanes.unlessDown(() -> pageOf(polls, UNKNOWN_ITEMS, cursor, readership, now))
+        .orElse(none);
+  }
+
+  private Page wholePage(
+      FeedCursor cursor, Readership readership, Forked<LaneSurvey.Result> survey, Instant now)
+      throws InterruptedException, CoreBusyException {
     var polls = new TreeMap<Integer, Forked<LanePoll.Result>>();
-    pollNewLanes(cursor, readership, now, polls);
-    int delayed = LanePoll.UNKNOWN_ITEMS * survey.unheard();
+    pollNewLanes(cursor, readership, survey, now, polls);
+    int unheard = survey.join().unheard().size();
     polls.firstEntry().getValue().join();
     // A node that was cut off may have heard of a lane only in the course of those reads.
-    pollNewLanes(cursor, readership, now, polls);
+    pollNewLanes(cursor, readership, survey, now, polls);
+    return pageOf(polls, UNKNOWN_ITEMS * unheard, cursor, readership, now);
+  }
 
+  /// @param unknown how many items may be in lanes that have not been read
+  private Page pageOf(
+      Map<Integer, Forked<LanePoll.Result>> polls,
+      int unknown,
+      FeedCursor cursor,
+      Readership readership,
+      Instant now)
+      throws InterruptedException, CoreBusyException {
+    int delayed = unknown;
     var results = new TreeMap<Integer, LanePoll.Result>();
     for (Map.Entry<Integer, Forked<LanePoll.Result>> poll : polls.entrySet()) {
       results.put(poll.getKey(), poll.getValue().join());
@@ -135,7 +185,7 @@ public final class Feed {
           new FeedPage(store, publisher, lanes, lanes.get(FeedLane.MAIN), readership, now, kills);
       page.addNamed(kills);
       // So the next page looks these up again.
-      kills.removeAll(page.delayed());
+      kills.removeIf(it -> page.delayed().contains(it) || page.delayed().contains(it.asRead()));
       if (hashOf(kills) != cursor.copies()) {
         page.items().forEach(it -> items.put(it.id(), it));
       }
@@ -159,6 +209,7 @@ public final class Feed {
   private void pollNewLanes(
       FeedCursor cursor,
       Readership readership,
+      Forked<LaneSurvey.Result> survey,
       Instant now,
       Map<Integer, Forked<LanePoll.Result>> polls) {
     var places = new TreeMap<>(cursor.lanes());
@@ -167,7 +218,7 @@ public final class Feed {
         .forEach(it -> places.putIfAbsent(it, new LaneCursor(0, EmbargoSchedule.Place.at(now))));
     places.keySet().removeAll(polls.keySet());
     places.forEach((lane, place) -> {
-      var poll = new LanePoll(store, publisher, lanes, lanes.get(lane), readership, now);
+      var poll = new LanePoll(store, publisher, lanes, lanes.get(lane), readership, survey, now);
       polls.put(lane, new Forked<>(() -> poll.after(place)));
     });
   }

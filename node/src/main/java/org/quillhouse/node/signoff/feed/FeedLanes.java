@@ -1,5 +1,6 @@
 package org.quillhouse.node.signoff.feed;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -33,6 +34,9 @@ public final class FeedLanes {
 
   /// Enough to find one in any of the most shards that a cluster may have.
   private static final int MOST_ANCHORS = 16 * Shards.MAX_COUNT;
+
+  /// Leaves a kill time to open a spare lane within its second.
+  private static final Duration PATIENCE = Duration.ofMillis(250);
 
   /// Where a request was filed.
   record Filing(FeedLane lane, int volume) {}
@@ -93,6 +97,32 @@ public final class FeedLanes {
     }
     return filing.orElseThrow(() ->
         HttpProblem.notNow("The sign-off may or may not be saved. Send the same request again."));
+  }
+
+  /// The same for a hold or a kill, which must not wait until a write times out. While a node is
+  /// away, a slow write is repeated in a spare lane that has all its homes.
+  Filing fileUrgently(String story, Write write) throws InterruptedException, CoreBusyException {
+    var usual = new Forked<>(() -> file(story, write));
+    while (!usual.endsWithin(PATIENCE)) {
+      Optional<Integer> spare = wholeSpareInAnOutage();
+      if (spare.isPresent()) {
+        Optional<Filing> filing = unlessDown(() -> fileIn(spare.get(), write));
+        return filing.isPresent() ? filing.get() : usual.join();
+      }
+    }
+    return usual.join();
+  }
+
+  /// The first spare lane that has all its homes, if some other set lacks one.
+  Optional<Integer> wholeSpareInAnOutage() throws InterruptedException, CoreBusyException {
+    var whole = new ArrayList<Integer>();
+    Map<Set<String>, Integer> spares = firstLaneByHomes(1);
+    for (int spare : spares.values()) {
+      if (store.hasAllHomesInReach(FeedLane.anchorOf(spare))) {
+        whole.add(spare);
+      }
+    }
+    return whole.stream().findFirst().filter(_ -> whole.size() < spares.size());
   }
 
   /// Throws a 503 if the story's homes are not worth waiting for, since others are in reach.
@@ -167,6 +197,14 @@ public final class FeedLanes {
       }
     }
     return inReach;
+  }
+
+  /// For each set of homes, a story that has them. One with a tiny share of the shards may be
+  /// missed.
+  Map<Set<String>, String> anchorByHomes() throws InterruptedException, CoreBusyException {
+    var anchors = new LinkedHashMap<Set<String>, String>();
+    firstLaneByHomes(1).forEach((homes, lane) -> anchors.put(homes, FeedLane.anchorOf(lane)));
+    return anchors;
   }
 
   private Map<Set<String>, Integer> firstLaneByHomes(int first)

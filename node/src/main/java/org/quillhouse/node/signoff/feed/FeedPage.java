@@ -10,11 +10,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.signoff.item.InterimHold;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
@@ -38,6 +40,7 @@ final class FeedPage {
   private final ReentrantLock finishing = new ReentrantLock();
   private final List<SignOffSummary> items = new ArrayList<>();
   private final Set<LaneCursor.Entry> delayed = new LinkedHashSet<>();
+  private boolean hasUnnamedHomes;
 
   /// Begins to look up `entries`, which are all that may be added.
   FeedPage(
@@ -65,9 +68,7 @@ final class FeedPage {
   /// Adds the entries that the cursor names. Those that are still delayed keep their room in it.
   void addNamed(List<LaneCursor.Entry> entries) throws InterruptedException, CoreBusyException {
     for (LaneCursor.Entry entry : entries) {
-      if (!tryAdd(entry)) {
-        delayed.add(entry);
-      }
+      tryAdd(entry).ifPresent(delayed::add);
     }
   }
 
@@ -75,7 +76,8 @@ final class FeedPage {
   int add(List<LaneCursor.Entry> entries) throws InterruptedException, CoreBusyException {
     int overflow = 0;
     for (LaneCursor.Entry entry : entries) {
-      if (tryAdd(entry) || delayed.contains(entry)) {
+      LaneCursor.Entry owed = tryAdd(entry).orElse(null);
+      if (owed == null || delayed.contains(entry) || delayed.contains(entry.asRead())) {
         continue;
       }
       if (homes.isEmpty()) {
@@ -83,23 +85,38 @@ final class FeedPage {
       }
       // A spare lane names one entry, so that a cursor with several lanes fits in a URL.
       if ((lane.number() == FeedLane.MAIN || delayed.isEmpty())
-          && LaneCursor.hasRoomFor(entry, delayed(), it -> homes.getOrDefault(it, Set.of()))) {
-        delayed.add(entry);
+          && LaneCursor.hasRoomFor(owed, delayed(), this::homesOf)) {
+        delayed.add(owed);
       } else {
         overflow++;
+        hasUnnamedHomes |= !LaneCursor.hasOneLike(owed, delayed(), this::homesOf);
       }
     }
     return overflow;
   }
 
-  private boolean tryAdd(LaneCursor.Entry entry) throws InterruptedException, CoreBusyException {
+  private Set<String> homesOf(String story) {
+    return homes.getOrDefault(story, Set.of());
+  }
+
+  /// Returns the entry as a cursor must carry it, if the reader is still owed some of it.
+  private Optional<LaneCursor.Entry> tryAdd(LaneCursor.Entry entry)
+      throws InterruptedException, CoreBusyException {
     try {
       Found found = Objects.requireNonNull(stories.get(entry.story())).join();
-      items.addAll(found.listed.getOrDefault(entry.id(), List.of()));
-      return !found.delayed.contains(entry.id());
+      // A hold that came with each page would end every wait at once.
+      found.listed.getOrDefault(entry.id(), List.of()).stream()
+          .filter(it -> !entry.isRead() || InterimHold.comesBefore(it.id()).isEmpty())
+          .forEach(items::add);
+      return Optional.of(entry.asRead()).filter(_ -> found.delayed.contains(entry.id()));
     } catch (HttpProblem _) {
-      return false;
+      return Optional.of(entry);
     }
+  }
+
+  /// Whether an entry did not fit, and none of those that did can show when to go back for it.
+  boolean hasUnnamedHomes() {
+    return hasUnnamedHomes;
   }
 
   List<SignOffSummary> items() {
@@ -135,7 +152,7 @@ final class FeedPage {
       var listed = new ArrayList<SignOffSummary>();
       boolean isGiven = rule.join().shareOf(id, decided) == Readership.Share.GIVEN;
       List<String> signed = isGiven ? withLatest(id, decided, rule.join()) : List.of(id);
-      for (String each : signed.stream().flatMap(decided::withStandIn).toList()) {
+      for (String each : signed.stream().flatMap(decided::withStandIns).toList()) {
         switch (rule.join().shareOf(each, decided)) {
           case GIVEN -> {
             SignOffRecord given = decided.forCustomers(each);

@@ -33,9 +33,9 @@ import org.slf4j.LoggerFactory;
 ///
 /// 1. Each volume that has a later one is filled, since readers and writers stop at the first that
 ///    is not full.
-/// 2. Each ledger drops any verdict that was only offered, and gets back the verdicts that the log
-///    has copies of, and then decides on the log's other requests, as [WireRules] says of those
-///    whose verdicts may be lost.
+/// 2. Each ledger drops an offer from before the loss to let words out, and gets back the verdicts
+///    that the log has copies of, and then decides on the log's other requests, as [WireRules] says
+///    of those whose verdicts may be lost.
 /// 3. Each sign-off that the log or the schedule lacks is filed again.
 /// 4. Words that have waited since before a loss are kept in, and a hold or a kill that has met
 ///    another branch of its item is repeated.
@@ -109,6 +109,16 @@ public final class FeedRepair {
         .anyMatch(story::startsWith);
   }
 
+  /// Whether this is a ledger to which nobody but a repair may append.
+  public static boolean hasOfferToVoid(String story, List<Edit.SignOff> edits, Rebuilds.Loss loss) {
+    return story.startsWith(SignOffs.PREFIX)
+        && new Ledger(edits.stream().map(Edit.SignOff::statement).toList())
+            .undecided()
+            .filter(it ->
+                WireRules.letsOlderWordsOut(WireEntry.parse(it), SignOffs.in(story, edits), loss))
+            .isPresent();
+  }
+
   /// The volume of the main lane from which a reader must go on, if it had got further. Ask before
   /// [#run].
   ///
@@ -170,9 +180,8 @@ public final class FeedRepair {
       throws InterruptedException, CoreBusyException {
     var ledger = new Ledger(edits.stream().map(Edit.SignOff::statement).toList());
     var signOffs = new SignOffs(SignOffs.storyOf(stored), ledger);
-    List<String> voiding = ledger.statementsToVoidOffers(WireEntry.Gap.FILLER.encode());
-    if (!voiding.isEmpty() && store.lastLossOf(signOffs.story()).rebuild() != Rebuilds.NONE) {
-      store.enterAll(stored, voiding);
+    if (hasOfferToVoid(stored, edits, store.lastLossOf(signOffs.story()))) {
+      store.enterAll(stored, ledger.statementsToVoidOffers(WireEntry.Gap.FILLER.encode()));
     }
     decided.addAllIn(signOffs);
     signOffs.ids().forEach(id -> unfiled.put(DecidedRequests.shortened(id), signOffs.story()));

@@ -28,7 +28,10 @@ record LaneCursor(
     EmbargoSchedule.Place schedulePlace,
     List<Entry> delayed,
     @Nullable Overflow overflow) {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+
+  /// It has no [Entry#isRead] and no [Overflow#outage].
+  private static final int FORMAT_UNTIL_0_4 = 2;
 
   /// Stands in `counts` for all authors together, in a cursor that is [#shortened].
   private static final long ALL_AUTHORS = 0;
@@ -37,8 +40,8 @@ record LaneCursor(
   private static final int MAX_DELAYED_BYTES = 1_400;
 
   /// A reader goes back for its [Overflow] when an entry that it names can be read again. So the
-  /// room beyond the first of these is kept for other stories, and beyond the second for other
-  /// homes.
+  /// room beyond the first of these is kept for other unreadable stories, and beyond the second for
+  /// other homes.
   private static final int BYTES_FOR_ANY_ENTRY = 800;
 
   private static final int BYTES_FOR_ANY_STORY = 1_100;
@@ -46,8 +49,17 @@ record LaneCursor(
   /// A sign-off that a reader has come to, or a volume that it had to pass over.
   ///
   /// @param volume where it was found in the feed log, or [#NOT_FROM_LOG]
-  record Entry(String story, String id, int volume) {
+  /// @param isRead whether its ledger has been read, so that it waits only for the [Readership]
+  record Entry(String story, String id, int volume, boolean isRead) {
     static final int NOT_FROM_LOG = -1;
+
+    Entry(String story, String id, int volume) {
+      this(story, id, volume, false);
+    }
+
+    Entry asRead() {
+      return new Entry(story, id, volume, true);
+    }
 
     boolean isVolume() {
       return story.startsWith(FeedLog.PREFIX);
@@ -56,21 +68,25 @@ record LaneCursor(
 
   /// Delayed entries that are only counted. To get them, the reader goes back to where the first
   /// was passed, and reads all that followed again.
-  record Overflow(int volume, EmbargoSchedule.Place schedulePlace, int count) {}
+  ///
+  /// @param outage 0, unless some are on homes of which the cursor names no entry. It is then the
+  ///   [LaneSurvey.Result#outage] of that time, and the reader goes back as soon as that changes.
+  record Overflow(int volume, EmbargoSchedule.Place schedulePlace, int count, long outage) {}
 
   LaneCursor(int volume, EmbargoSchedule.Place schedulePlace) {
     this(volume, Map.of(), schedulePlace, List.of(), null);
   }
 
   /// Its overflow, after a page that read the schedule `from` there has added `count` entries.
-  @Nullable Overflow overflowWith(int count, EmbargoSchedule.Place from) {
+  @Nullable Overflow overflowWith(int count, EmbargoSchedule.Place from, long outage) {
     if (overflow == null) {
-      return count == 0 ? null : new Overflow(volume, from, count);
+      return count == 0 ? null : new Overflow(volume, from, count, outage);
     }
     return new Overflow(
         overflow.volume,
         from.compareTo(overflow.schedulePlace) < 0 ? from : overflow.schedulePlace,
-        Math.clamp((long) overflow.count + count, 0, Integer.MAX_VALUE / 2));
+        Math.clamp((long) overflow.count + count, 0, Integer.MAX_VALUE / 2),
+        Math.max(overflow.outage, outage));
   }
 
   /// The same, with only the sum of its counts. If the volume has more entries than that, it is
@@ -107,7 +123,10 @@ record LaneCursor(
         overflow == null
             ? null
             : new Overflow(
-                Math.min(overflow.volume, firstChanged), overflow.schedulePlace, overflow.count);
+                Math.min(overflow.volume, firstChanged),
+                overflow.schedulePlace,
+                overflow.count,
+                overflow.outage);
     return new LaneCursor(Math.min(volume, firstChanged), Map.of(), schedulePlace, delayed, owed);
   }
 
@@ -126,12 +145,21 @@ record LaneCursor(
     if (bytes <= BYTES_FOR_ANY_ENTRY) {
       return true;
     }
-    List<String> stories = named.stream().map(Entry::story).toList();
-    if (bytes > MAX_DELAYED_BYTES || stories.contains(entry.story())) {
+    if (bytes > MAX_DELAYED_BYTES) {
       return false;
+    } else if (entry.isRead) {
+      return named.stream().noneMatch(Entry::isRead);
     }
     return bytes <= BYTES_FOR_ANY_STORY
-        || stories.stream().map(homesOf).noneMatch(homesOf.apply(entry.story())::equals);
+        ? named.stream().noneMatch(it -> !it.isRead && it.story.equals(entry.story))
+        : !hasOneLike(entry, named, homesOf);
+  }
+
+  /// Whether one of `named` waits for the same homes as `entry`, or like it for the [Readership].
+  static boolean hasOneLike(Entry entry, List<Entry> named, Function<String, Set<String>> homesOf) {
+    return named.stream()
+        .filter(it -> it.isRead == entry.isRead)
+        .anyMatch(it -> it.isRead || homesOf.apply(it.story).equals(homesOf.apply(entry.story)));
   }
 
   private static int bytesOf(List<Entry> delayed) {
@@ -143,7 +171,8 @@ record LaneCursor(
   /// Throws an [IllegalArgumentException] or a [MalformedException] if it is none.
   static LaneCursor parse(String text) {
     var in = new ByteReader(Base64.getUrlDecoder().decode(text));
-    if (in.readByte() != FORMAT) {
+    int format = in.readByte();
+    if (format != FORMAT && format != FORMAT_UNTIL_0_4) {
       throw new MalformedException("an unknown format");
     }
     int volume = in.readInt();
@@ -153,11 +182,16 @@ record LaneCursor(
     }
     EmbargoSchedule.Place schedulePlace = readPlace(in);
     var delayed = new ArrayList<Entry>();
-    for (int left = in.readCount(); left > 0; left--) {
-      delayed.add(new Entry(in.readString(), in.readString(), in.readInt() - 1));
+    for (boolean isRead : format == FORMAT ? List.of(false, true) : List.of(false)) {
+      for (int left = in.readCount(); left > 0; left--) {
+        delayed.add(new Entry(in.readString(), in.readString(), in.readInt() - 1, isRead));
+      }
     }
     Overflow overflow =
-        in.hasMore() ? new Overflow(in.readInt(), readPlace(in), in.readInt()) : null;
+        in.hasMore()
+            ? new Overflow(
+                in.readInt(), readPlace(in), in.readInt(), format == FORMAT ? in.readVarint() : 0)
+            : null;
     in.expectEnd();
     if (bytesOf(delayed) > MAX_DELAYED_BYTES
         || !delayed.stream().allMatch(it -> it.isVolume() || Names.isValid(it.story()))) {
@@ -176,12 +210,16 @@ record LaneCursor(
       out.writeVarint(count);
     });
     write(schedulePlace, out);
-    out.writeVarint(delayed.size());
-    delayed.forEach(entry -> write(entry, out));
+    for (boolean isRead : List.of(false, true)) {
+      List<Entry> such = delayed.stream().filter(it -> it.isRead == isRead).toList();
+      out.writeVarint(such.size());
+      such.forEach(entry -> write(entry, out));
+    }
     if (overflow != null) {
       out.writeVarint(overflow.volume);
       write(overflow.schedulePlace, out);
       out.writeVarint(overflow.count);
+      out.writeVarint(overflow.outage);
     }
     return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
   }

@@ -27,10 +27,8 @@ record LanePoll(
     FeedLanes lanes,
     FeedLane lane,
     Readership readership,
+    Forked<LaneSurvey.Result> survey,
     Instant now) {
-  /// What an internal story that cannot be read counts for, since nobody knows what it holds.
-  static final int UNKNOWN_ITEMS = FeedLog.FULL_ENTRIES;
-
   /// @param from where it began
   /// @param unread the ids of the volumes that it came to or is owed, and could not read
   record Result(
@@ -79,8 +77,11 @@ record LanePoll(
     var page = new FeedPage(store, publisher, lanes, lane, readership, now, all);
     page.addNamed(cursor.delayed());
     // No later than `from`: a named entry that is under embargo by this clock has been dropped.
-    LaneCursor.Overflow earlier = cursor.overflowWith(0, from);
-    if (earlier != null && page.delayed().size() < Math.max(1, cursor.delayed().size())) {
+    LaneCursor.Overflow earlier = cursor.overflowWith(0, from, 0);
+    if (earlier != null
+        && (cursor.delayed().isEmpty()
+            || !page.delayed().containsAll(cursor.delayed())
+            || (earlier.outage() != 0 && earlier.outage() != survey.join().outage()))) {
       // A shard is back, so some of the overflow may be too.
       var back =
           new LaneCursor(earlier.volume(), Map.of(), earlier.schedulePlace(), page.delayed(), null);
@@ -92,21 +93,23 @@ record LanePoll(
           page.delayed().size() + earlier.count(),
           withThoseStillOwed(justMissed, page));
     }
-    int overflow = page.add(filed.entries) + page.add(noted) + UNKNOWN_ITEMS * filed.passedOver;
+    int overflow =
+        page.add(filed.entries) + page.add(noted) + Feed.UNKNOWN_ITEMS * filed.passedOver;
     var next =
         new LaneCursor(
             filed.volume,
             filed.counts,
             reached,
             page.delayed(),
-            cursor.overflowWith(overflow, from));
+            cursor.overflowWith(
+                overflow, from, page.hasUnnamedHomes() ? survey.join().outage() : 0));
     int awaited = (read.isEmpty() && filed.passedOver == 0 ? 1 : 0) + (due.isEmpty() ? 1 : 0);
     return new Result(
         page.items(),
         cursor,
         next,
         filed.more || (due.isPresent() && !reached.equals(present)),
-        next.owedCount() + UNKNOWN_ITEMS * awaited,
+        next.owedCount() + Feed.UNKNOWN_ITEMS * awaited,
         withThoseStillOwed(justMissed, page));
   }
 

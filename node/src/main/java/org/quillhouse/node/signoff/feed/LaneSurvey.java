@@ -1,6 +1,7 @@
 package org.quillhouse.node.signoff.feed;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,13 +37,23 @@ final class LaneSurvey {
     }
   }
 
-  /// Waits for the reads, and returns how many sets of homes gave no answer.
-  int unheard() throws InterruptedException, CoreBusyException {
-    int unheard = 0;
-    for (Map.Entry<String, Forked<Boolean>> read : reads.entrySet()) {
-      unheard += isAnswered(read.getKey(), read.getValue()) ? 0 : 1;
+  /// @param unheard the probe of each set of homes that gave no answer
+  record Result(List<String> unheard) {
+    /// Tells this outage from others, and is above 0.
+    long outage() {
+      return Integer.toUnsignedLong(unheard.hashCode()) + 1;
     }
-    return unheard;
+  }
+
+  /// Waits for the reads.
+  Result await() throws InterruptedException, CoreBusyException {
+    var unheard = new ArrayList<String>();
+    for (Map.Entry<String, Forked<Boolean>> read : reads.entrySet()) {
+      if (!isAnswered(read.getKey(), read.getValue())) {
+        unheard.add(read.getKey());
+      }
+    }
+    return new Result(unheard);
   }
 
   /// Homes that fall silent must not hold up a kill from elsewhere until the read times out.

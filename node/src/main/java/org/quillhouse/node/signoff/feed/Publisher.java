@@ -38,10 +38,20 @@ public final class Publisher {
   /// still go out.
   ///
   /// @param known the ledger as it was last read, here and below
+  /// @param isFull whether the ledger has room only for kills
   /// @throws HttpProblem 422 if its editor has too many embargoes in its hour
-  public SignOffs publish(SignOffs known, SignOffRecord request, Instant now)
+  public SignOffs publish(SignOffs known, SignOffRecord request, boolean isFull, Instant now)
       throws InterruptedException, CoreBusyException {
-    return decide(known, request, lanes.file(request.story(), it -> it.fileIfRoom(request)), now);
+    FeedLanes.Write write = it -> it.fileIfRoom(request);
+    FeedLanes.Filing filing =
+        request.kind().hasWords()
+            ? lanes.file(request.story(), write)
+            : lanes.fileUrgently(request.story(), write);
+    SignOffs latest =
+        isFull && request.kind() == SignOffKind.KILL
+            ? new KillTurns(store, ledgers).await(request, rulesFor(known, now))
+            : known;
+    return decide(latest, request, filing, now);
   }
 
   /// The same for a request that has been filed before, and so is not refused for room.

@@ -8,8 +8,7 @@ import org.quillhouse.node.signoff.item.StandInHold;
 /// Whom a page of the [Feed] is for. Any thread may call it.
 public interface Readership {
   /// Whoever gets all words needs no hold in their place.
-  Readership EVERYBODY =
-      () -> (id, _) -> StandInHold.standsInFor(id).isPresent() ? Share.LEFT_OUT : Share.GIVEN;
+  Readership EVERYBODY = () -> (id, _) -> StandInHold.isDerived(id) ? Share.LEFT_OUT : Share.GIVEN;
 
   /// What becomes of a sign-off that is out.
   enum Share {

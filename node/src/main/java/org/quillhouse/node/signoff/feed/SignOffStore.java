@@ -2,6 +2,7 @@ package org.quillhouse.node.signoff.feed;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
@@ -22,6 +23,9 @@ public interface SignOffStore extends StatementStore {
   /// out there.
   boolean isInReach(String story) throws InterruptedException, CoreBusyException;
 
+  /// Whether all three have. Two can be read, and yet save nothing for want of witnesses.
+  boolean hasAllHomesInReach(String story) throws InterruptedException, CoreBusyException;
+
   /// One for each set of three nodes that are the homes of some shard.
   List<String> emptyStoryOnEachSetOfHomes() throws InterruptedException, CoreBusyException;
 
@@ -35,6 +39,9 @@ public interface SignOffStore extends StatementStore {
 
   /// The latest rebuild that may have given up some of the story's shard.
   Rebuilds.Loss lastLossOf(String story);
+
+  /// The latest loss in any shard, while the wire waits for an admin to confirm it.
+  Optional<Rebuilds.Loss> unconfirmedLoss();
 
   /// As far as this node has heard. A ledger's homes tell it, since its whole line shares a shard.
   boolean isArchived(String story);

@@ -233,8 +233,8 @@ public record SignOffRecord(
         withoutHeadline);
   }
 
-  /// See [StandInHold].
-  SignOffRecord asWordlessHold(String newId) {
+  /// See [StandInHold] and [InterimHold].
+  SignOffRecord asWordlessHold(String newId, int number) {
     return new SignOffRecord(
         format,
         newId,
@@ -245,7 +245,7 @@ public record SignOffRecord(
         SignOffKind.HOLD,
         follows,
         origin,
-        revision,
+        number,
         null,
         new TreeMap<>(),
         "",

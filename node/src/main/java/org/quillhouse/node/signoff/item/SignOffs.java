@@ -148,14 +148,38 @@ public final class SignOffs {
     return Optional.ofNullable(byId.get(id)).map(Taken::signOff);
   }
 
-  /// The same, but it also finds a [StandInHold].
+  /// The same, but it also finds a [StandInHold] or an [InterimHold].
   public Optional<SignOffRecord> findWithStandIns(String id) {
     return takenOrStandIn(id).map(Taken::signOff);
   }
 
-  /// This id, and then that of its [StandInHold], if it can have one.
-  public Stream<String> withStandIn(String id) {
-    return canHaveStandIn(id) ? Stream.of(id, StandInHold.idFor(id)) : Stream.of(id);
+  /// This id, between those of its [InterimHold] and its [StandInHold], if it can have them.
+  public Stream<String> withStandIns(String id) {
+    return canHaveStandIn(id)
+        ? Stream.concat(
+            interimHoldBefore(id).map(Taken::id).stream(), Stream.of(id, StandInHold.idFor(id)))
+        : Stream.of(id);
+  }
+
+  /// The later revisions of this one's item that are out, and their stand-ins, the highest first.
+  public List<String> outAfterWithStandIns(String id) {
+    int revision = taken(id).revision();
+    return outAfter(id).stream()
+        .flatMap(this::withStandIns)
+        .map(this::taken)
+        .filter(it -> it.revision() > revision)
+        .sorted(Comparator.comparingInt(Taken::revision).reversed())
+        .map(Taken::id)
+        .toList();
+  }
+
+  private Optional<Taken> interimHoldBefore(String id) {
+    Taken words = taken(id);
+    ItemHistory item = history(words.item());
+    return InterimHold.before(
+        words,
+        item,
+        it -> it.kind() != SignOffKind.RELEASE && item.fateOf(it) == Fate.OUT && amends(it.id()));
   }
 
   private boolean canHaveStandIn(String id) {
@@ -226,8 +250,8 @@ public final class SignOffs {
   /// The revision of `other` if that is an earlier one of this sign-off's item, or else 0.
   public int revisionIfBefore(String id, String other) {
     Taken taken = taken(id);
-    return history(taken.item())
-        .find(StandInHold.standsInFor(other).orElse(other))
+    return takenOrStandIn(other)
+        .filter(it -> it.item().equals(taken.item()))
         .map(Taken::revision)
         .filter(it -> it < taken.revision())
         .orElse(0);
@@ -430,6 +454,8 @@ public final class SignOffs {
         .or(() ->
             StandInHold.standsInFor(id)
                 .filter(this::canHaveStandIn)
-                .map(it -> StandInHold.of(taken(it))));
+                .map(it -> StandInHold.of(taken(it))))
+        .or(() ->
+            InterimHold.comesBefore(id).filter(byId::containsKey).flatMap(this::interimHoldBefore));
   }
 }

@@ -19,12 +19,17 @@ public final class StandInHold {
         : Optional.empty();
   }
 
+  /// Whether this is the id of a hold that no editor has sent: one of these, or an [InterimHold].
+  public static boolean isDerived(String id) {
+    return standsInFor(id).or(() -> InterimHold.comesBefore(id)).isPresent();
+  }
+
   static String idFor(String words) {
     return words + SUFFIX;
   }
 
   static Taken of(Taken words) {
-    SignOffRecord hold = words.signOff().asWordlessHold(idFor(words.id()));
+    SignOffRecord hold = words.signOff().asWordlessHold(idFor(words.id()), words.revision());
     return Taken.of(hold, Fate.OUT, List.of(), List.of(), List.of());
   }
 }

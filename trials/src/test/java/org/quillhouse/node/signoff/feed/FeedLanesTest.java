@@ -16,11 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quillhouse.node.signoff.FakeWire;
@@ -29,7 +31,6 @@ import org.quillhouse.node.signoff.FakeWire.FakeNode;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.trials.KnownBug;
 
 /// The wire while whole sets of homes are down. `WireWithoutATripleTest` has real nodes.
 class FeedLanesTest {
@@ -129,7 +130,6 @@ class FeedLanesTest {
   }
 
   @Test
-  @KnownBug("what the customer got from the only triple that was left")
   void aFiledKillIsListedThoughTheHomesOfItsCopyDieToo() {
     String story = storyOn(it -> !it.equals(tripleOf("_wire.0")));
     wire.sign(wire.next(KILL, wire.sign(wire.release(story))));
@@ -147,6 +147,37 @@ class FeedLanesTest {
     assertThat(customer.idsAt(NOON))
         .as("what the customer got from the only triple that was left")
         .contains(kill.id());
+  }
+
+  /// As when two homes have lost their witnesses. Here no request to them ever times out.
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aKillWaitsForNoTimeoutAtHomesThatAnswerAndCannotSave() throws Exception {
+    String story = storyOn(it -> !it.equals(tripleOf("_wire.0")));
+    SignOffSummary first = wire.sign(wire.release(story));
+    customer.poll();
+    var isStuck = new CompletableFuture<Boolean>();
+    var isOver = new CompletableFuture<Boolean>();
+    wire.lacksAHome = it -> tripleOf(it).equals(tripleOf("_wire.0"));
+    wire.beforeUse =
+        it -> {
+          if (it.equals("_wire.0")) {
+            isStuck.complete(true);
+            isOver.join();
+          }
+        };
+    FakeNode node = wire.node();
+    var page = new Forked<>(() -> node.feed.after(customer.cursor, Readership.EVERYBODY, NOON));
+    isStuck.join();
+
+    SignOffSummary kill = node.sign(wire.next(KILL, first));
+
+    assertThat(page.join().items()).map(SignOffSummary::id).containsExactly(kill.id());
+    customer.cursor = FeedCursor.parse(page.join().cursor());
+    isOver.complete(true);
+    SignOffSummary later = wire.sign(wire.release(story));
+    assertThat(customer.idsAt(NOON)).contains(later.id());
+    assertThat(customer.delayed).isZero();
   }
 
   @Test

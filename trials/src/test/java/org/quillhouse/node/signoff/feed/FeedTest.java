@@ -30,7 +30,6 @@ import org.quillhouse.node.signoff.FakeWire.FakeNode;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.SignedText;
-import org.quillhouse.trials.KnownBug;
 
 /// That no reader misses an item, at the moments that real processes seldom hit: a node that dies
 /// between two writes, a writer that stalls, clocks that disagree, and shards that cannot be read.
@@ -209,7 +208,6 @@ class FeedTest {
 
   /// Forty stories, each with other homes, cannot be read. Then the last can.
   @Test
-  @KnownBug("what the customer got once the last story was back")
   void anItemIsListedOnceItsHomesAreBackHoweverManyOthersAreDown() {
     wire.tripleOf = story -> "the homes of " + story;
     for (int i = 1; i <= 40; i++) {
