@@ -205,17 +205,26 @@ knownBug("a flood of separate letters in one sentence delays cards little", /eac
   expect(costOf(eve, () => eve.cards()) / 1_000, "reads for each letter").toBeLessThan(500);
 });
 
-/** The cost of reviewing one more person's delete of a word that so many have deleted. */
-function costOfRival(rivals: number): number {
+/** The cost of reviewing one more person's change to a word that so many have changed. */
+function costOfRival(rivals: number, change = "did [not |]"): number {
   const first = new Reviewer("first").rewrite("[|He did not say so.]");
   const [last, ...others] = Array.from({ length: rivals + 1 }, (_, index) =>
-    new Reviewer(`rival${index}`).receive(first).rewrite("did [not |]"),
+    new Reviewer(`rival${index}`).receive(first).rewrite(change),
   );
   const eve = new Reviewer("eve").receive(...others);
   eve.cards();
   return costOf(eve, () => eve.receive(last as Reviewer).cards());
 }
 
-knownBug("a rival's delete costs a review no more than the rivals' number", /one more/, () => {
+test("a rival's delete costs a review no more than the rivals' number", () => {
   expect(costOfRival(80), "one more delete").toBeLessThan(6 * costOfRival(20));
+});
+
+test("a crowd's replacements of one word are judged from a table, and not one by one", () => {
+  const read = vi.spyOn(EditRun.prototype, "read");
+  onTestFinished(() => read.mockRestore());
+
+  costOfRival(80, "did [not|never]");
+
+  expect(read.mock.calls.length, "readings for 81 rivals").toBeLessThan(10);
 });

@@ -10,6 +10,7 @@ import type { CardIndex } from "./card-index";
 import type { Card } from "./card-set";
 import { ClashGroup } from "./clash-group";
 import { judge, type Neighbours, neighboursOf } from "./clashes";
+import { isLostInCrowd } from "./crowded-deletes";
 import { type EditRun, runsIn } from "./edit-run";
 import type { FairTurns, Work } from "./fair-turns";
 import { REACHES } from "./reach";
@@ -68,6 +69,8 @@ interface Round {
  * - an edit further off, whose author had not seen the sentence end between them. Whatever made that
  *   end has clashed with it already, so its card reaches the new edit's surroundings;
  * - if its sentence goes on beyond what was read, any unaware edit in the rest of that.
+ *
+ * One more delete of characters that a crowd has deleted matters only to itself.
  *
  * After many new edits, it has a `StorySweep` judge them and all that any of their authors had not seen.
  */
@@ -255,15 +258,19 @@ export class ClashSearch {
       round.looked,
       look.lastBurst,
     )) {
+      if (isLostInCrowd(this.#replica, run, round.version)) {
+        const steps = { author: run.author, from: run.firstStep, to: run.nextStep };
+        round.looked.add(steps);
+        yield* this.#judge(steps, round);
+        continue;
+      }
       let neighbours = neighboursOf(run);
       for (const range of neighbours.own) round.looked.add(range);
       yield;
       if (neighbours.unaware.length > (this.#pacing.manyNeighbours ?? MANY_NEIGHBOURS)) {
-        const all = neighbours.isCut ? neighboursOf(run, CROWD_REACH) : neighbours;
-        if (!all.isCut) {
-          neighbours = all;
-          yield* this.#judgeTogether(all, round);
-        }
+        const all = neighbours.isCut ? neighboursOf(run, CROWD_REACH, REACHES[0]) : neighbours;
+        if (!all.isCut) neighbours = all;
+        yield* this.#judgeTogether(all, round);
       }
       for (const range of this.#affectedBy(run, neighbours, round)) {
         const { user } = range.author;

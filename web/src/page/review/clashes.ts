@@ -98,10 +98,15 @@ export interface Neighbours {
  * Much quicker than `judge`, which finds no clash where this finds nothing unaware.
  *
  * @param nearReach is enough if it already finds something unaware
+ * @param crowdCost as for `EditRun.read`
  */
-export function neighboursOf(run: EditRun, nearReach: number = REACHES[0]): Neighbours {
+export function neighboursOf(
+  run: EditRun,
+  nearReach: number = REACHES[0],
+  crowdCost?: number,
+): Neighbours {
   const read = (reach: number) => {
-    const reading = run.read(reach, reach);
+    const reading = run.read(reach, reach, crowdCost);
     const unsteady = reading.stretches.filter((each) => run.roleOf(each) !== "steady");
     const { fragments } = run.weave({ stretches: unsteady });
     return { ...reading, fragments, unaware: stepsIn(fragments, isUnaware) };

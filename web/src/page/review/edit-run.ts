@@ -35,6 +35,8 @@ export class EditRun implements IdRange, Versions {
   readonly claim: UnseenClaim | undefined;
   /** The character that the run was asked for. A transaction is judged one part at a time. */
   readonly character: Id;
+  /** The stretch that holds it. */
+  readonly stretch: AttributedText;
   /** The step that touched that character, and the one after the run's steps on its stretch. */
   readonly firstStep: number;
   readonly nextStep: number;
@@ -45,7 +47,6 @@ export class EditRun implements IdRange, Versions {
     return spans.start(logs.of(author).spanOf(step)) === step;
   });
   readonly #replica: ReadonlyReplica;
-  readonly #stretch: AttributedText;
   /** By a step's burst, its time unless the run's author had seen it. */
   readonly #times = new Map<number, number>();
   /** By a burst, the lowest of its steps that the run's author is known not to have had. */
@@ -69,8 +70,8 @@ export class EditRun implements IdRange, Versions {
     const edit = transaction ?? { author, from: step, to: step + 1 };
     this.#replica = replica;
     this.character = replica.history.characterOf(author, step) as Id;
-    this.#stretch = stretchOf(replica, this.character);
-    const onStretch = rangesOn(this.#stretch).find(
+    this.stretch = stretchOf(replica, this.character);
+    const onStretch = rangesOn(this.stretch).find(
       (each) => each.author === author && each.from <= step && step < each.to,
     ) as IdRange;
     this.claim = annotations.claimOn(edit);
@@ -97,7 +98,7 @@ export class EditRun implements IdRange, Versions {
       if (!had(this.#replica, this.last, step)) this.#unseenFrom.set(step.burst, step.step);
       else if (!this.isClaimed(step)) return -Infinity;
     }
-    const time = this.#times.get(step.burst) ?? this.#timeOfUnseen(step);
+    const time = this.#times.get(step.burst) ?? timeOfUnseen(this.#replica, this, this.last, step);
     this.#times.set(step.burst, time);
     return time;
   };
@@ -131,11 +132,15 @@ export class EditRun implements IdRange, Versions {
     return labels.every((time, index) => time < 0 === (index === 0)) ? "steady" : "absent";
   }
 
-  /** The stretches around `character`, to the ends of its sentences or until they hold the window of each of its edits. */
-  read(reach: number, longer?: number): Reading {
-    const before = this.#readBeyond("previous", new Room(reach, longer));
-    const after = this.#readBeyond("next", new Room(reach, longer));
-    const stretches = before.stretches.concat(this.#stretch, after.stretches);
+  /**
+   * The stretches around `character`, to the ends of its sentences or until they hold the window of each of its edits.
+   *
+   * @param crowdCost lets it read on beyond crowded characters, which otherwise spend all the reach
+   */
+  read(reach: number, longer?: number, crowdCost = Infinity): Reading {
+    const before = this.#readBeyond("previous", new Room(reach, longer), crowdCost);
+    const after = this.#readBeyond("next", new Room(reach, longer), crowdCost);
+    const stretches = before.stretches.concat(this.stretch, after.stretches);
     const needsContext = before.isCut && stretches.some(({ text }) => IN_ENDING.test(text));
     const context = needsContext ? this.#screenBefore(stretches[0] as AttributedText) : [];
     return { stretches: context.concat(stretches), isCut: before.isCut || after.isCut };
@@ -151,9 +156,9 @@ export class EditRun implements IdRange, Versions {
   }
 
   /** Beyond the run's own stretch, no character costs a later key less than it costs the first. */
-  #readBeyond(way: Way, room: Room): Reading {
+  #readBeyond(way: Way, room: Room, crowdCost: number): Reading {
     let isInGap = true;
-    room.pass(this.#stretch.size);
+    room.pass(this.stretch.size);
     return readBeyond(this.#replica, this.character, way, this, (stretch, role) => {
       if (role === "steady") {
         room.left -= stretch.size;
@@ -162,7 +167,8 @@ export class EditRun implements IdRange, Versions {
         const fragments = this.#fragmentsOf(stretch);
         for (const fragment of way === "next" ? fragments : fragments.toReversed()) {
           if (room.mayShorten && isMet(fragment, 0)) room.shorten();
-          room.left -= this.reach.costsOf(fragment, 0).all;
+          const { all } = this.reach.costsOf(fragment, 0);
+          room.left -= all === Infinity ? crowdCost : all;
           isInGap &&= !isOnScreen(fragment, 0);
         }
       } else {
@@ -211,17 +217,22 @@ export class EditRun implements IdRange, Versions {
   #claims(test: (range: IdRange) => boolean): boolean {
     return this.claim !== undefined && (this.claim.hasMore || this.claim.ranges.some(test));
   }
+}
 
-  #timeOfUnseen({ author, step }: Step): number {
-    const replica = this.#replica;
-    // A transaction is made on one screen, though only its last stamp may show all of that.
-    const end = replica.history.transactionOf(author, step)?.to ?? step + 1;
-    const other = stepOf(replica, author, end - 1);
-    if (had(replica, other, this.last)) return Infinity;
-    if (this.isTransaction) return -0.5;
-    const isUnseen = (key: number) => !had(replica, other, { ...this.last, step: key });
-    return firstPassing(this.from, this.to, isUnseen) - this.from - 0.5;
-  }
+/** The time of a step that a run's author had not seen, or claims not to have. */
+export function timeOfUnseen(
+  replica: ReadonlyReplica,
+  { from, to, isTransaction }: Pick<EditRun, "from" | "to" | "isTransaction">,
+  last: Step,
+  { author, step, burst }: Step,
+): number {
+  // A transaction is made on one screen, though only its last stamp may show all of that.
+  const end = replica.history.transactionOf(author, step)?.to;
+  const other = end ? stepOf(replica, author, end - 1) : { author, step, burst };
+  if (isTransaction) return had(replica, other, last) ? Infinity : -0.5;
+  const isUnseen = (key: number) => !had(replica, other, { ...last, step: key });
+  if (isUnseen(from)) return -0.5;
+  return isUnseen(to - 1) ? firstPassing(from, to, isUnseen) - from - 0.5 : Infinity;
 }
 
 /** The runs of those steps that are not `done`. The caller adds to `done` what it has dealt with. */

@@ -9,6 +9,11 @@ export const MET = 2;
 export class GroupBuilder {
   /** For each row, 1 if it has one touch and the group is known to have all its steps. */
   readonly isAllMarked = new Uint8Array(StretchTable.ROWS);
+  /** The present group's units. */
+  from = 0;
+  to = 0;
+  /** How many groups have been taken. */
+  taken = 0;
   readonly #table: StretchTable;
   readonly #status: CardStatus;
   /** For each touch, where its steps' marks begin, plus one. 0 if it has none. */
@@ -18,8 +23,6 @@ export class GroupBuilder {
   /** Pairs of a touch that has marks, and its row. */
   readonly #touches: number[] = [];
   #checkers: readonly Checker[] = [];
-  #from = 0;
-  #to = 0;
 
   constructor(table: StretchTable, status: CardStatus) {
     this.#table = table;
@@ -29,7 +32,7 @@ export class GroupBuilder {
   /** Whether a clash on these units, which these people have checked, can be in the present group. */
   admits(from: number, to: number, checkers: readonly Checker[]): boolean {
     if (this.#touches.length === 0) return true;
-    if (to <= this.#from || this.#to <= from) return false;
+    if (to <= this.from || this.to <= from) return false;
     const own = this.#checkers;
     return own.length === checkers.length && own.every((each) => checkers.includes(each));
   }
@@ -37,8 +40,8 @@ export class GroupBuilder {
   /** Begins a clash, whose steps are then marked. */
   include(from: number, to: number, checkers: readonly Checker[]): void {
     const isFirst = this.#touches.length === 0;
-    this.#from = isFirst ? from : Math.min(from, this.#from);
-    this.#to = isFirst ? to : Math.max(to, this.#to);
+    this.from = isFirst ? from : Math.min(from, this.from);
+    this.to = isFirst ? to : Math.max(to, this.to);
     this.#checkers = checkers;
   }
 
@@ -49,6 +52,15 @@ export class GroupBuilder {
     for (let at = start + from; at < start + to; at++) marks[at] = (marks[at] as number) | as;
     const table = this.#table;
     if (table.touches[row] === 1 && to - from === table.size[row]) this.isAllMarked[row] = 1;
+  }
+
+  /** Whether the group has all of a touch's steps. */
+  hasAll(row: number, touch: number): boolean {
+    const start = (this.#marksOf[touch] as number) - 1;
+    if (start < 0) return false;
+    const end = start + (this.#table.size[row] as number);
+    for (let at = start; at < end; at++) if (this.#marks[at] === 0) return false;
+    return true;
   }
 
   /** Ends the group, if there is one. */
@@ -73,13 +85,14 @@ export class GroupBuilder {
       this.#marksOf[touch] = this.isAllMarked[row] = 0;
       start = end;
     }
+    this.taken++;
     marks.fill(0, 0, this.#markCount);
     touches.length = this.#markCount = 0;
     this.#checkers = [];
     return new ClashGroup(
       this.#status,
-      this.#characterAt(this.#from),
-      this.#characterAt(this.#to - 1),
+      this.#characterAt(this.from),
+      this.#characterAt(this.to - 1),
       new PackedSteps(authors, new Int32Array(members)),
       new PackedSteps(authors, new Int32Array(met)),
     );

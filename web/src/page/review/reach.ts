@@ -23,7 +23,7 @@ export const SPAN_COST = 8;
  * A character with more unaware steps than this is *crowded*. It spends all that is left of a reach, and a clash does
  * not list its steps. Each of those has a clash of its own there, and their places go on from it.
  */
-const CROWD = MAX_DELETIONS;
+export const CROWD = MAX_DELETIONS;
 
 /** The characters within an edit's reach. */
 export interface Window extends Range {

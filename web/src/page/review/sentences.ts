@@ -148,11 +148,27 @@ export function endsSentence(text: string, at: number, stops: string, closers: s
   return !followsAbbreviation(text, at, next);
 }
 
+/** A sweep asks about each stop once for every edit near it. */
+const answers = new Map<string, boolean>();
+const MAX_ANSWERS = 256;
+
 function followsAbbreviation(text: string, at: number, next: string): boolean {
+  if (at === 0) return false;
   const before = text.slice(Math.max(0, at - LOOK_BEHIND), at);
+  if (/\d/.test(next)) return endsInAbbreviation(before, true);
+  let answer = answers.get(before);
+  if (answer === undefined) {
+    if (answers.size === MAX_ANSWERS) answers.clear();
+    answer = endsInAbbreviation(before, false);
+    answers.set(before, answer);
+  }
+  return answer;
+}
+
+function endsInAbbreviation(before: string, isBeforeFigure: boolean): boolean {
   const word = /[\p{L}\p{M}\p{N}.'’]*$/u.exec(before)?.[0].toLowerCase() ?? "";
   // An initial, or the last letters of "U.S." or "Ph.D.".
   if (/^\p{L}$|\p{L}\.\p{L}{1,2}$/u.test(word) || CAPITALISED.test(before)) return true;
   if (ORDINAL.test(before)) return true;
-  return ABBREVIATIONS.has(word) || (BEFORE_FIGURES.has(word) && /\d/.test(next));
+  return ABBREVIATIONS.has(word) || (isBeforeFigure && BEFORE_FIGURES.has(word));
 }

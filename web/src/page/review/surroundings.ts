@@ -1,4 +1,11 @@
-import type { AttributedText, Horizon, Id, ReadonlyReplica, Way } from "../../laptop";
+import {
+  type AttributedText,
+  firstWhere,
+  type Horizon,
+  type Id,
+  type ReadonlyReplica,
+  type Way,
+} from "../../laptop";
 import { hasFirmEnd, LOOK_BEHIND } from "./sentences";
 
 /**
@@ -55,14 +62,17 @@ export function readBetween(
   most: number,
 ): Reading {
   const stretches: AttributedText[] = [];
-  let isCut = false;
+  const isBeyond = ({ typed: { author, step } }: AttributedText) =>
+    replica.precedes(last, { author, number: step });
   replica.walk(first, "next", horizon, (stretch) => {
-    const { author, step } = stretch.typed;
-    if (replica.precedes(last, { author, number: step })) return false;
-    isCut = stretches.length === most;
-    if (!isCut) stretches.push(stretch);
-    return !isCut && !holds(stretch, last);
+    const count = stretches.push(stretch);
+    // Asking costs more than reading, so it reads a little too far.
+    const isDue = (count & (count - 1)) === 0 || count % 64 === 0;
+    return count <= most && !holds(stretch, last) && !(isDue && isBeyond(stretch));
   });
+  const count = firstWhere(stretches, isBeyond);
+  const isCut = count > most;
+  stretches.length = Math.min(count, most);
   // The horizon may have left out the last one.
   if (!isCut && !holds(stretches.at(-1) as AttributedText, last))
     stretches.push(stretchOf(replica, last));

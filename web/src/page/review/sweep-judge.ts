@@ -4,11 +4,13 @@ import {
   type IdRange,
   type ReadonlyReplica,
   type Section,
+  type Step,
   StretchTable,
 } from "../../laptop";
 import type { Awareness } from "./awareness";
 import type { ClashGroup } from "./clash-group";
-import { EditRun } from "./edit-run";
+import { CoveredParagraph } from "./covered-paragraph";
+import { EditRun, timeOfUnseen } from "./edit-run";
 import { GroupBuilder, MEMBER, MET } from "./group-builder";
 import { REACHES } from "./reach";
 import {
@@ -18,13 +20,15 @@ import {
   statusBy,
 } from "./review-annotations";
 import type { ShiftedLines } from "./shifted-lines";
-import type { StepSet } from "./steps";
-import { FULL_TOUCHES, type PlainRun, SweepReading } from "./sweep-reading";
+import { had, type StepSet, stepOf } from "./steps";
+import { type PlainRun, SweepReading } from "./sweep-reading";
 import { SweepSentences } from "./sweep-sentences";
 
 /** One call judges at most this many rows, and fewer once its readings have looked at `MAX_ROWS_READ`. That is about 2 ms. */
 const MAX_ROWS = 512;
 const MAX_ROWS_READ = 100_000;
+/** It goes on to the end of a paragraph in which it has put off runs, up to so many of them. */
+const MAX_PUT_OFF = 2_048;
 const MAX_PIECES_PASSED = 30_000;
 /** A larger transaction may not fit a table, and each of its rows would find that out again. */
 const MAX_TRANSACTION_STEPS = 1_024;
@@ -55,9 +59,17 @@ export interface Docket {
   file(group: ClashGroup): void;
 }
 
+/** A run of keys that has all the steps of a touch. */
+interface RunOnRow {
+  readonly run: PlainRun;
+  readonly row: number;
+  readonly touch: number;
+}
+
 /**
  * Gives the verdicts of `judge` to all the edits of a passage at once, in about a hundredth of the time. They share one
  * `StretchTable`, and their clashes go straight into groups. `sweep.test.ts` holds the two to the same cards.
+ * A run that the unchecked group has already met is put off to the paragraph's end, where a `CoveredParagraph` may spare it.
  *
  * It leaves to `judge` the rare edits that need more than stamps: those with a claim, remade ones, and those on
  * shifted lines. It also leaves those whose surroundings do not fit a table or may lack deletes there, since `judge` can step over
@@ -68,6 +80,11 @@ export class SweepJudge {
   readonly #reading = new SweepReading(this.#table);
   readonly #sentences = new SweepSentences(this.#table, this.#reading);
   readonly #builders = CARD_STATUSES.map((status) => new GroupBuilder(this.#table, status));
+  readonly #unchecked = this.#builders[CARD_STATUSES.indexOf("unchecked")] as GroupBuilder;
+  readonly #paragraph = new CoveredParagraph(this.#table, this.#reading, this.#unchecked);
+  #putOff: RunOnRow[] = [];
+  /** Which of the unchecked groups had met those. */
+  #putOffIn = 0;
   /** For each touch, whether its transaction's part has been judged from another row. */
   readonly #isDone = new Uint8Array(StretchTable.TOUCHES);
   /** For each key of a run, whether it has its verdict. */
@@ -91,24 +108,78 @@ export class SweepJudge {
     this.#era = era;
     this.#docket = docket;
     this.#reading.reset(docket.awareness);
+    this.#paragraph.reset();
     try {
       const first = table.end;
       for (let row = first; ; row++) {
         const outcome = row < table.end ? "added" : table.append();
-        if (outcome !== "added") return outcome === "full" ? table.unreached : undefined;
+        if (outcome !== "added")
+          return this.#catchUp(docket) ?? (outcome === "full" ? table.unreached : undefined);
         const hasPassedMuch = row > first && (table.passed[row] as number) > MAX_PIECES_PASSED;
-        if (row - first === MAX_ROWS || this.#reading.rowsRead > MAX_ROWS_READ || hasPassedMuch)
+        const isSpent = this.#reading.rowsRead > MAX_ROWS_READ || hasPassedMuch;
+        const unjudged = isSpent || this.#isDueAt(row) ? this.#catchUp(docket) : undefined;
+        if (unjudged) return unjudged;
+        if (isSpent || (row - first >= MAX_ROWS && this.#putOff.length === 0))
           return table.characterOf(row, 0);
         this.#judgeRow(docket, row);
-        if (last && this.#holds(row, last)) return undefined;
+        if (last && this.#holds(row, last)) return this.#catchUp(docket);
       }
     } finally {
       for (const builder of this.#builders) this.#file(builder);
       this.#isDone.fill(0, 0, table.touchCount);
       this.#docket = undefined;
+      this.#putOff = [];
       this.#reading.reset(undefined);
       table.close();
     }
+  }
+
+  /** Whether the runs that were put off have waited long enough, since their group has ended or can grow no further. */
+  #isDueAt(row: number): boolean {
+    const [first] = this.#putOff;
+    if (!first) return false;
+    const group = this.#unchecked;
+    if (group.taken !== this.#putOffIn || this.#putOff.length >= MAX_PUT_OFF) return true;
+    return (this.#table.offset[row] as number) >= group.to && this.#paragraph.endsFor(first.run);
+  }
+
+  /** Deals with the runs that were put off. If that takes too long, it returns where to go on. */
+  #catchUp({ left }: Docket): Id | undefined {
+    const [table, group, paragraph] = [this.#table, this.#unchecked, this.#paragraph];
+    let runs = this.#putOff.splice(0);
+    const { run: first } = runs[0] ?? {};
+    if (!first) return undefined;
+    if (group.taken === this.#putOffIn && paragraph.beginsFor(first) && paragraph.endsFor(first)) {
+      paragraph.survey();
+      runs = runs.filter(({ run, row, touch }) => {
+        if (!paragraph.covers(run)) return true;
+        group.mark(row, touch, 0, run.to - run.from, MEMBER);
+        return false;
+      });
+    }
+    const most = this.#reading.rowsRead + MAX_ROWS_READ;
+    for (const [index, { run, row, touch }] of runs.entries()) {
+      if (this.#reading.rowsRead > most && row !== runs[index - 1]?.row)
+        return table.characterOf(row, 0);
+      if (!this.#judgeKeys(run, row, touch))
+        left.add({ author: run.author, from: run.from, to: run.to });
+    }
+    return undefined;
+  }
+
+  /** Puts a run off, if the unchecked group has met all of it and may come to cover its paragraph. */
+  #putsOff(run: PlainRun, row: number, touch: number): boolean {
+    const group = this.#unchecked;
+    const mayWait =
+      run.to - run.from === this.#table.size[row] &&
+      (this.#putOff.length === 0 || group.taken === this.#putOffIn) &&
+      group.hasAll(row, touch) &&
+      !(this.#docket as Docket).annotations.isAnyChecked(run) &&
+      this.#paragraph.beginsFor(run);
+    if (!mayWait) return false;
+    this.#putOffIn = group.taken;
+    this.#putOff.push({ run, row, touch });
+    return true;
   }
 
   #holds(row: number, { author, number }: Id): boolean {
@@ -125,7 +196,7 @@ export class SweepJudge {
       const { author } = docket.replica.history.logs.at(table.log[touch] as number);
       const from = table.lowest[touch] as number;
       const steps = { author, from, to: from + size };
-      if (touch === first && table.touches[row] === FULL_TOUCHES) docket.crowded.add(steps);
+      if (touch === first && table.lacksDeletes[row]) docket.crowded.add(steps);
       if ((table.following[touch] as number) > this.#era.until) continue;
       if (!docket.steps.overlaps(steps)) continue;
       for (let step = from; step < steps.to; ) step = this.#judgeRun(docket, row, touch, step);
@@ -157,6 +228,7 @@ export class SweepJudge {
       whole ??= new EditRun(replica, annotations, author, step);
       return whole;
     };
+    let last: Step | undefined;
     const isInFirstBurst = !transaction || causalIndex.leader(burst) === burst;
     const run: PlainRun = {
       author,
@@ -166,12 +238,12 @@ export class SweepJudge {
       isTransaction: transaction !== undefined,
       seenBelow: isInFirstBurst ? (table.seenBelow[touch] as number) : 0,
       following,
-      timeOf: (other, step) =>
-        wholeRun().timeOf({
-          author: logs.at(table.log[other] as number).author,
-          step,
-          burst: table.burst[other] as number,
-        }),
+      timeOf: (touch, step) => {
+        const { author: by } = logs.at(table.log[touch] as number);
+        const other = { author: by, step, burst: table.burst[touch] as number };
+        last ??= stepOf(replica, author, edit.to - 1);
+        return had(replica, last, other) ? -Infinity : timeOfUnseen(replica, run, last, other);
+      },
     };
     const isPlain =
       edit.to - edit.from <= MAX_TRANSACTION_STEPS &&
@@ -183,7 +255,7 @@ export class SweepJudge {
       isPlain &&
       (transaction
         ? this.#judgePart(run, row, touch, step, wholeRun)
-        : this.#judgeKeys(run, row, touch));
+        : this.#putsOff(run, row, touch) || this.#judgeKeys(run, row, touch));
     if (!isJudged) docket.left.add({ author, from: step, to: next });
     return next;
   }
@@ -332,6 +404,7 @@ export class SweepJudge {
   #list(fragment: number, from: number, to: number, now: number, isOwn: boolean): void {
     const table = this.#table;
     const reading = this.#reading;
+    if (!isOwn && (reading.crowded[fragment] as number) < now) return;
     const row = reading.row[fragment] as number;
     const size = table.size[row] as number;
     const first = table.firstTouch[row] as number;

@@ -10,7 +10,7 @@ import {
   UNAWARE_TO,
 } from "./awareness";
 import type { EditRun } from "./edit-run";
-import { charactersWithin, Room, SPAN_COST } from "./reach";
+import { CROWD, charactersWithin, Room, SPAN_COST } from "./reach";
 import { CONTEXT, hasFirmEnd, kindOf, LOOK_BEHIND, Unit } from "./sentences";
 
 /** `EditRun`'s times, doubled so that they are integers. A key's time is even, and an unaware step's is odd. */
@@ -23,8 +23,8 @@ const MIXED = -4;
 /** In place of a cost, for a fragment that the keys of a run may pay differently for. */
 const VARIES = -1;
 
-/** A row with so many touches may have been hit by deletes that it does not record. */
-export const FULL_TOUCHES = MAX_DELETIONS + 1;
+/** What a crowded character costs, which is more than any reach. */
+const ALL_ROOM = 1 << 20;
 
 /** A reading holds this many fragments on each side of its first. */
 const SIDE = 8_192;
@@ -46,7 +46,7 @@ const HAS_CLOSER = 2;
 const HAS_STOP = 3;
 const HAS_BREAK = 4;
 
-/** The steps of an `EditRun` that claims nothing, and the run itself for the few times that tables do not give. */
+/** The steps of an `EditRun` that claims nothing, and a way to ask for the few times that tables do not give. */
 export interface PlainRun {
   readonly author: Author;
   readonly log: number;
@@ -80,6 +80,8 @@ export class SweepReading {
   readonly edited = new Int32Array(2 * SIDE);
   /** Keys after this time meet an unaware step on it. With none, it is `FUTURE`. */
   readonly met = new Int32Array(2 * SIDE);
+  /** For keys after this time it is crowded, or `FUTURE`. */
+  readonly crowded = new Int32Array(2 * SIDE);
   /** The fragments that have a stop, a closer or a break, from `endersStart` up to `endersEnd`. */
   readonly enders = new Int32Array(2 * SIDE);
   endersStart = SIDE;
@@ -93,6 +95,8 @@ export class SweepReading {
   isCut = false;
   /** After `findWindow`, as in a `Window`. */
   isShort = false;
+  isCrowdAtStart = false;
+  isCrowdAtEnd = false;
   /** After `findWindow`, the window's first fragment and the one after its last, and its offsets. */
   windowStart = SIDE;
   windowEnd = SIDE;
@@ -132,16 +136,28 @@ export class SweepReading {
 
   /** Reads around one of a run's rows. False if the table does not have all of that. */
   read(run: PlainRun, row: number, reach: number): boolean {
-    this.#run = run;
+    this.#turnTo(run);
     this.serial++;
-    const first = run.isTransaction ? run.to - 1 : run.from;
-    this.#known = this.#awareness?.tableOf(run.author, first, run.to - 1);
-    this.#entries = this.#known?.entries ?? NO_ENTRIES;
     this.start = this.end = this.endersStart = this.endersEnd = SIDE;
     this.hasUnaware = false;
     if (this.#addTouched(row, 1) === UNKNOWN) return false;
     this.ownEnd = this.end;
     return this.#readBeyond(row, 1, reach) && this.#readBeyond(row, -1, reach);
+  }
+
+  /** The time that all of a touch's steps have for a run, or one that no step has. It ends the present reading. */
+  timeFor(run: PlainRun, row: number, touch: number): number {
+    const low = this.#table.lowest[touch] as number;
+    this.#turnTo(run);
+    return this.#timeOfAll(touch, low, low + (this.#table.size[row] as number) - 1);
+  }
+
+  #turnTo(run: PlainRun): void {
+    if (this.#run === run) return;
+    this.#run = run;
+    const first = run.isTransaction ? run.to - 1 : run.from;
+    this.#known = this.#awareness?.tableOf(run.author, first, run.to - 1);
+    this.#entries = this.#known?.entries ?? NO_ENTRIES;
   }
 
   /** For a touch on a row that has been read, and that has several. */
@@ -152,7 +168,7 @@ export class SweepReading {
 
   /** The twin of `Reach.windowOf`. */
   findWindow(fragment: number, now: number, reach: number): void {
-    this.isCut = this.isShort = false;
+    this.isCut = this.isShort = this.isCrowdAtStart = this.isCrowdAtEnd = false;
     this.windowFrom = this.#edge(fragment, -1, now, reach);
     this.windowTo = this.#edge(fragment, 1, now, reach);
   }
@@ -186,6 +202,8 @@ export class SweepReading {
       if (cost >= room.left) {
         this.isShort ||= room.isShort;
         this.isCut = true;
+        if (way > 0) this.isCrowdAtEnd = cost >= ALL_ROOM;
+        else this.isCrowdAtStart = cost >= ALL_ROOM;
         edge = this.#edgeIn(at, way, now, room.left);
         break;
       }
@@ -225,6 +243,10 @@ export class SweepReading {
     if ((this.met[at] as number) >= now) {
       this.#costOfEach = Number(this.isOnScreen(at, now));
       return size * this.#costOfEach;
+    }
+    if ((this.crowded[at] as number) < now) {
+      this.#costOfEach = ALL_ROOM;
+      return ALL_ROOM;
     }
     const index = isWhole ? 0 : table.indexAt(row, this.from[at] as number);
     const first = table.firstTouch[row] as number;
@@ -289,7 +311,7 @@ export class SweepReading {
       if (time === PAST || time === UNAWARE_OF_ALL) {
         const at = this.#add(row, offset[row] as number, offset[row + 1] as number, way);
         this.born[at] = time;
-        this.died[at] = this.diedOnScreen[at] = this.edited[at] = FUTURE;
+        this.died[at] = this.diedOnScreen[at] = this.edited[at] = this.crowded[at] = FUTURE;
         this.met[at] = time === PAST ? FUTURE : time;
         if (time !== PAST) this.hasUnaware = true;
         else isInGap = false;
@@ -399,7 +421,8 @@ export class SweepReading {
       if (time !== (touch === first ? PAST : FUTURE)) isSteady = false;
     }
     if (this.#times[first] === FUTURE) return ABSENT;
-    if (touches === FULL_TOUCHES && !isAllPast) return UNKNOWN;
+    if (touches > CROWD) this.rowsRead += touches;
+    if (table.lacksDeletes[row] && !isAllPast) return UNKNOWN;
     if (isUniform && !isEdited && !isVarying && !isSteady) return ABSENT;
     if (isUniform) {
       const at = this.#add(row, table.offset[row] as number, table.offset[row + 1] as number, way);
@@ -423,7 +446,9 @@ export class SweepReading {
     let edited = FUTURE;
     let met = FUTURE;
     let varies = false;
-    for (let touch = first; touch < first + (table.touches[row] as number); touch++) {
+    let seenDeletes = 0;
+    const touches = table.touches[row] as number;
+    for (let touch = first; touch < first + touches; touch++) {
       const time = this.timeOf(touch, table.stepOn(row, touch, index));
       varies ||= time >= 0 && time !== FUTURE;
       if (time & 1) met = Math.min(met, time);
@@ -431,15 +456,32 @@ export class SweepReading {
       if (touch === first) this.born[at] = time;
       else {
         died = Math.min(died, time);
+        if (time === PAST) seenDeletes++;
         if (!(time & 1)) diedOnScreen = Math.min(diedOnScreen, time);
       }
     }
+    if (touches > MAX_DELETIONS + 1 && seenDeletes >= MAX_DELETIONS) met = FUTURE;
+    this.crowded[at] = touches > CROWD && met !== FUTURE ? this.#crowdedAfter(row, index) : FUTURE;
     this.died[at] = died;
     this.diedOnScreen[at] = diedOnScreen;
     this.edited[at] = edited;
     this.met[at] = Math.max(met, (this.born[at] as number) - 1);
     this.#cost[at] = varies ? VARIES : this.#costAt(at, 0);
     if (met !== FUTURE) this.hasUnaware = true;
+  }
+
+  /** The time of the unaware step that makes a row's `index`th character crowded, or `FUTURE`. */
+  #crowdedAfter(row: number, index: number): number {
+    const table = this.#table;
+    const first = table.firstTouch[row] as number;
+    const later: number[] = [];
+    let room = CROWD;
+    for (let touch = first; touch < first + (table.touches[row] as number); touch++) {
+      const time = this.timeOf(touch, table.stepOn(row, touch, index));
+      if (time === UNAWARE_OF_ALL && --room < 0) return time;
+      if (time > 0 && time & 1) later.push(time);
+    }
+    return later.sort((a, b) => a - b)[room] ?? FUTURE;
   }
 
   #add(row: number, from: number, to: number, way: 1 | -1): number {

@@ -110,7 +110,32 @@ export class SweepSentences {
         start = readTo;
       }
     }
-    return this.#addTrimmed(ends, count, startFragment, start, windowEnd - 1, windowTo);
+    count = this.#addTrimmed(ends, count, startFragment, start, windowEnd - 1, windowTo);
+    return this.#widenToCrowds(ends, count);
+  }
+
+  /** The twin of `widenedToCrowds`. */
+  #widenToCrowds(ends: number[], count: number): number {
+    const { isCrowdAtStart, isCrowdAtEnd, windowFrom, windowTo } = this.#reading;
+    if (count === 0) {
+      if (!isCrowdAtStart || !isCrowdAtEnd || this.#hasBreak(windowFrom, windowTo)) return 0;
+      [ends[0], ends[1]] = [windowFrom, windowTo];
+      return 2;
+    }
+    if (isCrowdAtStart && !this.#hasBreak(windowFrom, ends[0] as number)) ends[0] = windowFrom;
+    if (isCrowdAtEnd && !this.#hasBreak(ends[count - 1] as number, windowTo))
+      ends[count - 1] = windowTo;
+    return count;
+  }
+
+  #hasBreak(start: number, end: number): boolean {
+    const { enders, endersStart, endersEnd, from, to } = this.#reading;
+    for (const fragment of enders.subarray(endersStart, endersEnd)) {
+      const limit = this.#stands(fragment) ? Math.min(end, to[fragment] as number) : 0;
+      for (let at = Math.max(start, from[fragment] as number); at < limit; at++)
+        if (kindOf(this.#units[at] as number) === Unit.BREAK) return true;
+    }
+    return false;
   }
 
   /** The window may begin in the middle of the stops and closers that end a sentence. */
@@ -173,48 +198,49 @@ export class SweepSentences {
 
   /** Goes from a stop to the last of the stops and closers that it begins, and says if they end a sentence. */
   #readStops(): boolean {
-    const context = this.#context;
-    let fragment = this.#fragment;
-    let at = this.#at;
-    context.length = 0;
-    while (context.length < LOOK_BEHIND && this.#back())
-      context.push(this.#units[this.#at] as number);
-    context.reverse();
-    this.#contextStart = context.length < LOOK_BEHIND ? this.#reading.start : this.#fragment;
-    const { isCut } = this.#reading;
-    this.#contextFrom =
-      context.length === LOOK_BEHIND
-        ? this.#at
-        : isCut
-          ? -1
-          : (this.#reading.from[this.#reading.start] as number);
-    this.#contextLast = isCut ? -1 : this.#reading.windowTo - 1;
-    const stopsStart = context.length;
-    let stopsEnd = stopsStart;
-    let closersEnd = stopsStart;
-    this.#fragment = fragment;
-    this.#at = at;
-    this.#contextEnd = this.#reading.end;
+    const [stopFragment, stop] = [this.#fragment, this.#at];
+    let [fragment, at] = [stopFragment, stop];
+    const { isCut, start, end, windowTo } = this.#reading;
+    let [stops, closers, after] = ["", "", ""];
+    this.#contextStart = stopFragment;
+    this.#contextFrom = stop;
+    this.#contextEnd = end;
+    this.#contextLast = isCut ? -1 : windowTo - 1;
     do {
       const kind = this.#kind();
-      const index = context.push(this.#units[this.#at] as number) - 1;
-      if (kind === Unit.STOP && index === stopsEnd) stopsEnd++;
-      else if (kind !== Unit.CLOSER || index !== closersEnd) {
+      const unit = String.fromCharCode(this.#units[this.#at] as number);
+      if (kind === Unit.STOP && closers === "" && after === "") stops += unit;
+      else if (kind === Unit.CLOSER && after === "") closers += unit;
+      else {
+        after += unit;
         if (kind >= Unit.BREAK) continue;
         this.#contextEnd = this.#fragment + 1;
         this.#contextLast = this.#at;
         break;
       }
-      closersEnd++;
       fragment = this.#fragment;
       at = this.#at;
     } while (this.#forward());
+    const ending = stops + closers + after;
+    // What stands before a stop can only keep it from ending a sentence.
+    let isEnd = endsSentence(ending, 0, stops, closers);
+    if (isEnd) {
+      const context = this.#context;
+      this.#fragment = stopFragment;
+      this.#at = stop;
+      context.length = 0;
+      while (context.length < LOOK_BEHIND && this.#back())
+        context.push(this.#units[this.#at] as number);
+      const isWhole = context.length === LOOK_BEHIND;
+      this.#contextStart = isWhole ? this.#fragment : start;
+      if (isWhole) this.#contextFrom = this.#at;
+      else this.#contextFrom = isCut ? -1 : (this.#reading.from[start] as number);
+      const before = String.fromCharCode(...context.reverse());
+      isEnd = endsSentence(before + ending, before.length, stops, closers);
+    }
     this.#fragment = fragment;
     this.#at = at;
-    let text = "";
-    for (const unit of context) text += String.fromCharCode(unit);
-    const stops = text.slice(stopsStart, stopsEnd);
-    return endsSentence(text, stopsStart, stops, text.slice(stopsEnd, closersEnd));
+    return isEnd;
   }
 
   #isSameForAllKeys(start: number, end: number): boolean {

@@ -20,7 +20,7 @@ export interface Deed extends Step {
 }
 
 /** Some of a piece's characters, and the spans of all the deletes that hit them. */
-interface Slice {
+export interface Slice {
   readonly from: number;
   readonly to: number;
   readonly spans: readonly number[];

@@ -1,11 +1,13 @@
 import type { Id } from "../edit/id";
 import type { Section } from "../edit/section";
 import type { Concurrency } from "../history/concurrency";
+import { mayLackDeletes, type Slice, slicesOf } from "./attributed-text";
 import {
   BURST,
   DELETION,
   FROM,
   LOG,
+  MAX_DELETIONS,
   NEXT,
   NONE,
   type Piece,
@@ -14,6 +16,7 @@ import {
   TO,
 } from "./nodes";
 import type { PieceTree } from "./piece-tree";
+import type { TextOrder } from "./text-order";
 
 /** A table holds at most this many rows on each side of its first. */
 const SIDE = 16_384;
@@ -22,10 +25,17 @@ const MAX_UNITS = 128;
 const ABOVE_ALL = 2 ** 31 - 1;
 /** It passes over at most this many pieces each way, which takes some milliseconds. */
 const MAX_PASSED = 200_000;
+/** A row has at most this many touches, since a reader may compare each of them with all the others without a pause. */
+const MAX_TOUCHES = 256;
+
+/** A row to be, and the piece that its stretch begins with. */
+interface Waiting extends Slice {
+  readonly piece: Piece;
+}
 
 /**
  * Neighbouring stretches as rows of integers, for a reader that goes over them many times. They are those that
- * `Replica.walk` gives with no horizon, except that a row has only the deletes that its pieces remember. The table grows each way on demand, and is good until the text next changes.
+ * `Replica.walk` gives with no horizon, except that a row may lack deletes beyond `MAX_TOUCHES`. The table grows each way on demand, and is good until the text next changes.
  *
  * A row has one *touch* for the steps that typed it, and then one for those of each delete that hit it.
  * The arrays take up to 15 MB, so one table is opened again and again.
@@ -45,7 +55,9 @@ export class StretchTable {
   /** In characters. */
   readonly size = new Int32Array(StretchTable.ROWS);
   readonly firstTouch = new Int32Array(StretchTable.ROWS);
-  readonly touches = new Uint8Array(StretchTable.ROWS);
+  readonly touches = new Uint16Array(StretchTable.ROWS);
+  /** 1 for a row that has only `MAX_DELETIONS` of its deletes. */
+  readonly lacksDeletes = new Uint8Array(StretchTable.ROWS);
   /** For a row that was appended, how many pieces had been left out by then. */
   readonly passed = new Int32Array(StretchTable.ROWS);
 
@@ -66,6 +78,7 @@ export class StretchTable {
   readonly mostFollowing = new Int32Array(StretchTable.ROWS >> StretchTable.BLOCK_BITS);
   touchCount = 0;
 
+  #order: TextOrder | undefined;
   #tree: PieceTree | undefined;
   #concurrency: Concurrency | undefined;
   #era = ABOVE_ALL;
@@ -73,14 +86,21 @@ export class StretchTable {
   #passedAfter = 0;
   #before: Piece = NONE;
   #after: Piece = NONE;
+  /** The slices that lie between the rows and those two pieces, with the nearest to the rows last. */
+  #slicesBefore: Waiting[] = [];
+  #slicesAfter: Waiting[] = [];
 
   /**
    * Empties the table, which will begin at `end` with the stretch that holds a character, or with a section's first.
    *
    * @param era it leaves out each stretch whose touches all have a `seenBelow` above this
    */
-  open(tree: PieceTree, concurrency: Concurrency, at: Id | Section, era: number): void {
+  open(order: TextOrder, concurrency: Concurrency, at: Id | Section, era: number): void {
+    const { tree } = order;
     const { nodes } = tree;
+    this.#order = order;
+    this.#slicesBefore = [];
+    this.#slicesAfter = [];
     this.#tree = tree;
     this.#concurrency = concurrency;
     this.leastSeenBelow.fill(ABOVE_ALL);
@@ -95,58 +115,83 @@ export class StretchTable {
     } else {
       this.#after = tree.joinableEnd(tree.find(nodes.logs.of(at.author), at.number), PREVIOUS);
       this.#before = nodes.get(this.#after, PREVIOUS);
+      if (!mayLackDeletes(nodes, this.#after)) return;
+      const last = tree.joinableEnd(this.#after, NEXT);
+      const slices = this.#slicesOf(this.#after, last);
+      this.#after = nodes.get(last, NEXT);
+      this.#slicesBefore = slices.filter(({ to }) => to <= at.number);
+      this.#slicesAfter = slices.filter(({ to }) => to > at.number).reverse();
     }
   }
 
   /** Lets go of the story. */
   close(): void {
-    this.#tree = this.#concurrency = undefined;
+    this.#order = this.#tree = this.#concurrency = undefined;
   }
 
   /** Adds a row at the end. */
   append(): "added" | "no more" | "full" {
     const tree = this.#tree as PieceTree;
-    for (; this.#isLeftOut(this.#after); this.#after = tree.nodes.get(this.#after, NEXT))
-      if (++this.#passedAfter > MAX_PASSED) return "full";
-    const first = this.#after;
-    // A section's root is the only piece with a right depth of zero.
-    if (tree.nodes.get(first, RIGHT_DEPTH) === 0) return "no more";
-    if (this.end === StretchTable.ROWS) return "full";
-    const last = tree.joinableEnd(first, NEXT);
-    this.#after = tree.nodes.get(last, NEXT);
+    const { nodes } = tree;
+    if (this.#slicesAfter.length === 0) {
+      for (; this.#isLeftOut(this.#after); this.#after = nodes.get(this.#after, NEXT))
+        if (++this.#passedAfter > MAX_PASSED) return "full";
+      // A section's root is the only piece with a right depth of zero.
+      if (nodes.get(this.#after, RIGHT_DEPTH) === 0) return "no more";
+    }
+    if (this.end === StretchTable.ROWS || this.#isOutOfTouches) return "full";
+    let first = this.#after;
+    let last = first;
+    if (this.#slicesAfter.length === 0) {
+      last = tree.joinableEnd(first, NEXT);
+      this.#after = nodes.get(last, NEXT);
+      if (mayLackDeletes(nodes, first)) this.#slicesAfter = this.#slicesOf(first, last).reverse();
+    }
+    const slice = this.#slicesAfter.pop();
+    if (slice) first = slice.piece;
     const row = this.end++;
     this.passed[row] = this.#passedAfter;
-    const { characters } = tree.nodes.logOf(first);
-    const from = tree.nodes.get(first, FROM);
-    const to = tree.nodes.get(last, TO);
+    const { characters } = nodes.logOf(first);
+    const from = slice ? slice.from : nodes.get(first, FROM);
+    const to = slice ? slice.to : nodes.get(last, TO);
     this.offset[row + 1] = characters.copy(from, to, this.units, this.offset[row] as number);
-    this.#fill(row, first, from, to);
+    this.#fill(row, first, from, to, slice);
     return "added";
   }
 
   /** After `append` has found the table full, the first character that it has not reached. */
   get unreached(): Id {
     const { nodes } = this.#tree as PieceTree;
-    return { author: nodes.logOf(this.#after).author, number: nodes.get(this.#after, FROM) };
+    const { piece = this.#after, from = nodes.get(piece, FROM) } = this.#slicesAfter.at(-1) ?? {};
+    return { author: nodes.logOf(piece).author, number: from };
   }
 
   /** Adds a row at the start. */
   prepend(): "added" | "no more" | "full" {
     const tree = this.#tree as PieceTree;
-    for (; this.#isLeftOut(this.#before); this.#before = tree.nodes.get(this.#before, PREVIOUS))
-      if (++this.#passedBefore > MAX_PASSED) return "full";
+    const { nodes } = tree;
+    if (this.#slicesBefore.length === 0) {
+      for (; this.#isLeftOut(this.#before); this.#before = nodes.get(this.#before, PREVIOUS))
+        if (++this.#passedBefore > MAX_PASSED) return "full";
+      if (nodes.get(this.#before, RIGHT_DEPTH) === 0) return "no more";
+    }
+    if (this.start === 0 || this.#isOutOfTouches) return "full";
     const last = this.#before;
-    if (tree.nodes.get(last, RIGHT_DEPTH) === 0) return "no more";
-    if (this.start === 0) return "full";
-    const first = tree.joinableEnd(last, PREVIOUS);
-    this.#before = tree.nodes.get(first, PREVIOUS);
+    let first = last;
+    if (this.#slicesBefore.length === 0) {
+      first = tree.joinableEnd(last, PREVIOUS);
+      this.#before = nodes.get(first, PREVIOUS);
+      if (mayLackDeletes(nodes, first)) this.#slicesBefore = this.#slicesOf(first, last);
+    }
+    const slice = this.#slicesBefore.pop();
+    if (slice) first = slice.piece;
     const row = --this.start;
-    const { characters } = tree.nodes.logOf(first);
-    const from = tree.nodes.get(first, FROM);
-    const to = tree.nodes.get(last, TO);
+    const { characters } = nodes.logOf(first);
+    const from = slice ? slice.from : nodes.get(first, FROM);
+    const to = slice ? slice.to : nodes.get(last, TO);
     this.offset[row] = (this.offset[row + 1] as number) - characters.unitsIn(from, to);
     characters.copy(from, to, this.units, this.offset[row] as number);
-    this.#fill(row, first, from, to);
+    this.#fill(row, first, from, to, slice);
     return "added";
   }
 
@@ -187,6 +232,15 @@ export class StretchTable {
     return { author, number: (this.lowest[typing] as number) + index };
   }
 
+  get #isOutOfTouches(): boolean {
+    return this.touchCount + MAX_TOUCHES > StretchTable.TOUCHES;
+  }
+
+  #slicesOf(first: Piece, last: Piece): Waiting[] {
+    const { tree, deletes } = this.#order as TextOrder;
+    return slicesOf(tree.nodes, deletes, first, last).map((slice) => ({ ...slice, piece: first }));
+  }
+
   #isLeftOut(piece: Piece): boolean {
     const { nodes } = this.#tree as PieceTree;
     const concurrency = this.#concurrency as Concurrency;
@@ -195,10 +249,10 @@ export class StretchTable {
     for (let by = nodes.get(piece, DELETION); by; by = nodes.earlierThan(by))
       if (concurrency.seenBelow(nodes.logs.spans.burst(nodes.spanOf(by))) <= this.#era)
         return false;
-    return true;
+    return !mayLackDeletes(nodes, piece);
   }
 
-  #fill(row: number, piece: Piece, from: number, to: number): void {
+  #fill(row: number, piece: Piece, from: number, to: number, slice: Slice | undefined): void {
     const { nodes } = this.#tree as PieceTree;
     const { spans } = nodes.logs;
     this.size[row] = to - from;
@@ -207,20 +261,29 @@ export class StretchTable {
       spans.start(nodes.logOf(piece).spanOf(from)) === from,
     );
     this.#addTouch(row, nodes.get(piece, LOG), nodes.get(piece, BURST), from, to - 1);
-    for (let by = nodes.get(piece, DELETION); by; by = nodes.earlierThan(by)) {
-      const span = nodes.spanOf(by);
-      this.#addTouch(
-        row,
-        spans.log(span),
-        spans.burst(span),
-        spans.stepThatDeleted(span, from),
-        spans.stepThatDeleted(span, to - 1),
-      );
-      const touch = this.touchCount - 1;
-      this.beginsSpan[touch] = Number(spans.start(span) === this.lowest[touch]);
-    }
+    const lacksDeletes = slice !== undefined && slice.spans.length >= MAX_TOUCHES;
+    this.lacksDeletes[row] = Number(lacksDeletes);
+    if (slice)
+      for (const span of slice.spans.slice(0, lacksDeletes ? MAX_DELETIONS : MAX_TOUCHES))
+        this.#addDelete(row, span, from, to);
+    else
+      for (let by = nodes.get(piece, DELETION); by; by = nodes.earlierThan(by))
+        this.#addDelete(row, nodes.spanOf(by), from, to);
     this.touches[row] = this.touchCount - (this.firstTouch[row] as number);
     if (this.touches[row] === 1) this.mostFollowing[row >> StretchTable.BLOCK_BITS] = ABOVE_ALL;
+  }
+
+  #addDelete(row: number, span: number, from: number, to: number): void {
+    const { spans } = (this.#tree as PieceTree).nodes.logs;
+    this.#addTouch(
+      row,
+      spans.log(span),
+      spans.burst(span),
+      spans.stepThatDeleted(span, from),
+      spans.stepThatDeleted(span, to - 1),
+    );
+    const touch = this.touchCount - 1;
+    this.beginsSpan[touch] = Number(spans.start(span) === this.lowest[touch]);
   }
 
   #addTouch(row: number, log: number, burst: number, onFirst: number, onLast: number): void {
