@@ -35,7 +35,7 @@ With `--without`, positions differ, so one refused table puts all of the success
 - A table that is pasted into another story, or exported and imported, is its writer's own there.
 - A check of a card names no mend. So a copy from before the mend is freed by it.
 - A copy in which most rows were changed by the same edit is not recognised, and neither is a table of one column.
-- Restoring a version from before a mend and its check brings the wrong table back in its old place, where it counts as checked.
+- Restoring a version from before a mend and its check brought the wrong table back, where it counted as checked. That [was mended later](../bugs/editor/a-restore-undid-a-checked-mend.md).
 
 ## The cost
 

@@ -130,6 +130,16 @@ final class CopiedRows {
     return found;
   }
 
+  /// From each of those that have been checked until its first check.
+  static List<RestoredRows.Period> periodsOf(List<Doubt> doubts, TableChecks checks, Sight sight) {
+    var search = new CopiedRows(checks, sight);
+    return doubts.stream()
+        .map(search::periodOf)
+        .filter(it -> it.check < search.checks.size())
+        .map(it -> new RestoredRows.Period(it.first, search.checks.get(it.check).lamport))
+        .toList();
+  }
+
   private List<Paste> takeCopies(Source source, List<Paste> pastes) {
     List<Touch> steps = source.table.steps().toList();
     String letters = withoutSpace(textOf(steps.stream().filter(Touch::isInsert).toList()));

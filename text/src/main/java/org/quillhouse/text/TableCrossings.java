@@ -40,7 +40,7 @@ import org.quillhouse.text.history.AuthorLog;
 ///      two. The other is on one of those.
 /// 4. A crossing is *settled* if the checks of one author name both steps.
 /// 5. Rows that were [carried][Carried] or [copied][CopiedRows] out of a table with a crossing need
-///    a check of their own.
+///    a check of their own. So do rows that are [restored][RestoredRows] from before a mend.
 ///
 /// The search is bounded. A table that it cannot finish is reported with all its steps, and needs
 /// no search once they are checked. See journal/decisions/crossed-tables-wait-for-an-editor.md.
@@ -108,6 +108,7 @@ public final class TableCrossings {
     }
   }
 
+  private final TextSnapshot story;
   private final Sight sight;
   private final TableChecks checks;
   private final Map<Author, StepSet> carried = new HashMap<>();
@@ -118,6 +119,7 @@ public final class TableCrossings {
   private final Map<Long, Integer> chains = new HashMap<>();
 
   private TableCrossings(TextSnapshot story, List<? extends Note> notes, long work) {
+    this.story = story;
     sight = new Sight(story, work);
     List<Check> counted = new ArrayList<>();
     for (Note note : notes) {
@@ -306,13 +308,23 @@ public final class TableCrossings {
     int from = shown.stream().mapToInt(line -> line.from).min().orElseThrow();
     int to = shown.stream().mapToInt(line -> line.to).max().orElseThrow();
     if (found.unsettled.isEmpty()
-        && Stream.concat(copied.stream(), carriedInto(table)).noneMatch(checks::lack)) {
+        && Stream.concat(copied.stream(), carriedInto(table)).noneMatch(checks::lack)
+        && !isRestored(table)) {
       return new Unsettled(from, to, List.of());
     }
     // The editor reads the whole table, so her check closes its cards too.
     Stream<Touch> unread = table.steps().filter(checks::lack);
     Stream<Touch> crossed = found.unsettled.stream().flatMap(it -> it.touches.stream());
     return new Unsettled(from, to, TableChecks.naming(Stream.concat(unread, crossed)));
+  }
+
+  private boolean isRestored(Table table) {
+    List<Doubt> doubts = doubtsIn(table);
+    if (doubts.isEmpty()) {
+      return false;
+    }
+    var own = new Sight(story, WORK);
+    return RestoredRows.areIn(table, CopiedRows.periodsOf(doubts, checks, own), checks, own);
   }
 
   private static void sortTabSteps(
