@@ -20,7 +20,7 @@ final class Declarations {
           animation-name animation-duration animation-delay animation-iteration-count \
           animation-timeline -webkit-text-stroke-width animation-direction animation-fill-mode animation-play-state \
           overflow width height max-width max-height clip clip-path text-indent position top \
-          bottom left right float transform translate scale margin-left margin-right padding-left \
+          bottom left right z-index float transform translate scale margin-left margin-right padding-left \
           padding-right padding-top padding-bottom vertical-align font-size font-family font-weight font-style \
           font-variant-position font-feature-settings text-decoration-line white-space \
           list-style-type caption-side content quotes direction unicode-bidi mso-list mso-element\
@@ -133,6 +133,15 @@ final class Declarations {
               sides.size() > 2 ? sides.get(2) : into.getOrDefault("padding-top", value));
         }
         into.put(name + "-left", sides.size() > 3 ? sides.get(3) : right);
+      }
+      case "inset" -> {
+        List<String> sides = CssSyntax.split(value, " ");
+        String top = sides.isEmpty() ? value : sides.getFirst();
+        String right = sides.size() > 1 ? sides.get(1) : top;
+        into.put("top", top);
+        into.put("right", right);
+        into.put("bottom", sides.size() > 2 ? sides.get(2) : top);
+        into.put("left", sides.size() > 3 ? sides.get(3) : right);
       }
       case "display" -> {
         if (DISPLAY.matcher(value).matches()) {

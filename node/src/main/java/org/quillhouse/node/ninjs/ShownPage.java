@@ -207,6 +207,7 @@ final class ShownPage {
     }
     Box box = boxFor(element, style, outer);
     Around inside = inside(box, style, outer);
+    refuseBar(style, inside, element);
     String name = element.normalName();
     boolean isApart =
         style.hasRoomBeside()
@@ -419,6 +420,10 @@ final class ShownPage {
     String content = style.get("content");
     box.hasQuotationMarks &= content.isEmpty() || content.endsWith("-quote");
     String words = GeneratedContent.wordsOf(style, box.element, drop);
+    if (style.isOutOfFlow() && !content.matches("|none|normal|initial")) {
+      Box bar = boxFor(new Element("span").text(words), style, inside);
+      refuseBar(style, inside(bar, style, inside), bar.element);
+    }
     if (!words.isEmpty()) {
       // A dash that stands apart is no minus sign.
       boolean isApart =
@@ -430,6 +435,20 @@ final class ShownPage {
       drawn.endRun = runs.size();
       pass(drawn, false);
       attach(drawn, box);
+    }
+  }
+
+  private static void refuseBar(ElementStyle style, Around inside, Element element) {
+    if (style.isOutOfFlow()
+        && !inside.isConcealed
+        && inside.look.ink().isVisible()
+        && !style.get("display").equals("none")
+        && Bars.mayCoverWords(style, element.hasText())) {
+      throw HttpProblem.badRequest(
+          "A box with a background and position: "
+              + style.get("position")
+              + " may cover words, and only a browser can tell. Take out the box, and any words"
+              + " under it.");
     }
   }
 

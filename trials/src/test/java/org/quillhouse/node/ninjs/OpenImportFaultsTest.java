@@ -10,15 +10,15 @@ import tools.jackson.databind.node.ObjectNode;
 class OpenImportFaultsTest {
   @Test
   @KnownBug("the imported text")
-  void wordsUnderABlackBarAreLeftOut() {
+  void wordsUnderABarThatAMarginHasMovedAreLeftOut() {
     ObjectNode item = Json.MAPPER.createObjectNode();
     item.withArrayProperty("bodies")
         .addObject()
         .put("contentType", "text/html")
         .put(
             "value",
-            "<p>One <span style='position:relative'>SECRET"
-                + "<i style='position:absolute;inset:0;background:black'></i></span>");
+            "<p>One SECRET<i style='display:inline-block;width:60px;height:20px;margin-left:-60px;"
+                + "vertical-align:bottom;background:black'></i>");
 
     assertThat(NinjsReader.read(item, _ -> {}).story().body().text())
         .as("the imported text")

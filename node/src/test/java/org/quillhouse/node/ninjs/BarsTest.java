@@ -1,0 +1,49 @@
+package org.quillhouse.node.ninjs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.node.config.Json;
+import tools.jackson.databind.node.ObjectNode;
+
+class BarsTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<i style='position:absolute;inset:0;background:black'></i>",
+        "<i style='position:absolute;left:0;top:0;width:100%;height:100%;background:#fff'></i>",
+        "<i style='position:fixed;left:40px;top:16px;width:4em;height:14pt;background:#000'></i>",
+        "<i style='position:absolute;inset:0 -1px;background:black;color:white'>[redacted]</i>",
+        "<style>span::after{content:'';position:absolute;inset:0;background:currentcolor}</style>"
+      })
+  void aPageWithABarOverItIsRefused(String bar) {
+    assertThatThrownBy(() -> textWith(bar)).hasMessageContaining("may cover words");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<i style='position:absolute;inset:0;background:yellow;z-index:-1'></i>",
+        "<i style='position:absolute;inset:0;background:rgba(255,255,0,.4)'></i>",
+        "<i style='position:absolute;inset:0;background:black;visibility:hidden'></i>",
+        "<i style='position:absolute;inset:0'></i>",
+        "<i style='position:absolute;left:0;right:0;bottom:0;height:2px;background:red'></i>",
+        "<style>p::before{content:'';position:absolute;width:8px;height:8px;background:red}</style>",
+        "<style>span::after{position:absolute;inset:0;background:black}</style>",
+        "<style>span::after{content:'';position:absolute;inset:0;background:red;opacity:0}</style>"
+      })
+  void aHighlightAnUnderlineOrABulletIsNoBar(String decoration) {
+    assertThat(textWith(decoration)).isEqualTo("One SECRET");
+  }
+
+  private static String textWith(String html) {
+    ObjectNode item = Json.MAPPER.createObjectNode();
+    item.withArrayProperty("bodies")
+        .addObject()
+        .put("contentType", "text/html")
+        .put("value", "<p>One <span style='position:relative'>SECRET" + html + "</span>");
+    return NinjsReader.read(item, _ -> {}).story().body().text();
+  }
+}
