@@ -31,7 +31,11 @@ final class ModelNode {
   /// Whether it is copying, and both other homes have all that its slot helped to save (R19).
   boolean covered;
 
+  /// Whether it had the order to archive the story at a time when it had all its votes (R23).
+  boolean notedArchiving;
+
   // In memory.
+  boolean votedTentatively;
   boolean knowsSaved;
   boolean inSync;
 
@@ -89,7 +93,18 @@ final class ModelNode {
     return !complete && askedToJoin;
   }
 
+  /// Whether its vote for a script's write cannot yet lead to a pledge (R22).
+  boolean isTentative() {
+    return votedTentatively && content == X && !pledged && !knowsSaved;
+  }
+
+  /// A note counts for nothing on a disk that is known to lack votes.
+  boolean refusesNewSteps() {
+    return notedArchiving && (complete || inSync);
+  }
+
   void restart() {
+    votedTentatively = false;
     knowsSaved = false;
     inSync = false;
     hasHeardOfNoVote = false;

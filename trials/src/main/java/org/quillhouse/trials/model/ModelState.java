@@ -1,7 +1,7 @@
 package org.quillhouse.trials.model;
 
-/// Everything in the model at one moment. It packs into three `long`s, so that millions fit in
-/// memory.
+/// Everything in the model at one moment. It packs into three `long`s and an `int`, so that
+/// millions fit in memory.
 ///
 /// A, B and C found the shard, D may replace C, and C may take the slot back. Sets of nodes and of
 /// contents are bits.
@@ -96,7 +96,7 @@ final class ModelState {
 
   NotedDigest noted;
 
-  ModelState(long packedNodes, long packedRest, long packedReboots) {
+  ModelState(long packedNodes, long packedRest, long packedReboots, int packedLateSteps) {
     var in = new BitPacker(packedNodes);
     for (int node = A; node <= D; node++) {
       nodes[node] = new ModelNode(in, true);
@@ -136,11 +136,18 @@ final class ModelState {
     reboots = new RebootState(in);
     noted = NotedDigest.unpack(in);
     nodes[B].hasHeardOfNoVote = in.takeFlag();
+    in = new BitPacker(packedLateSteps);
+    for (ModelNode node : nodes) {
+      node.votedTentatively = in.takeFlag();
+      node.notedArchiving = in.takeFlag();
+    }
+    reboots.disk.notedArchiving = in.takeFlag();
+    original.notedArchiving = in.takeFlag();
   }
 
   /// A new cluster, whose three homes are in sync.
   static ModelState first() {
-    var state = new ModelState(0, 0, 0);
+    var state = new ModelState(0, 0, 0, 0);
     for (int home = A; home <= C; home++) {
       state.nodes[home].complete = true;
       state.nodes[home].inSync = true;
@@ -178,6 +185,14 @@ final class ModelState {
         .put(isFinishing)
         .put(nodes[A].hasHeardOfNoVote && nodes[A].copied);
     return out.word();
+  }
+
+  int packLateSteps() {
+    var out = new BitPacker(0);
+    for (ModelNode node : nodes) {
+      out.put(node.isTentative()).put(node.notedArchiving && !node.quarantined);
+    }
+    return (int) out.put(reboots.disk.notedArchiving).put(original.notedArchiving).word();
   }
 
   long packReboots() {

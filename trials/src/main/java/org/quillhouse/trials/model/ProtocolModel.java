@@ -38,6 +38,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_REGISTERING;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_SEAL;
 import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
+import static org.quillhouse.trials.model.Scenario.Feature.PLEDGE_ON_TENTATIVE_VOTES;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
@@ -50,6 +51,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESS
 import static org.quillhouse.trials.model.Scenario.Feature.REFUSE_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
+import static org.quillhouse.trials.model.Scenario.Feature.SCRIPT;
 import static org.quillhouse.trials.model.Scenario.Feature.SKIP_QUARANTINED;
 import static org.quillhouse.trials.model.Scenario.Feature.STALE_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.TAKE_SIDES;
@@ -107,6 +109,7 @@ final class ProtocolModel {
   private final WitnessRules witnesses;
   private final CoverRules covers;
   private final EqualDigestRules digests;
+  private final LateStepRules lateSteps;
   private final int lastNode;
   private final int lastContent;
 
@@ -115,6 +118,7 @@ final class ProtocolModel {
     witnesses = new WitnessRules(scenario, this);
     covers = new CoverRules(scenario, this, witnesses);
     digests = new EqualDigestRules(scenario, this, witnesses);
+    lateSteps = new LateStepRules(scenario, this);
     lastNode = scenario.has(MOVE) ? D : C;
     lastContent = scenario.has(FORGER) ? Y : X;
   }
@@ -172,6 +176,7 @@ final class ProtocolModel {
         countVotes(state, node, steps);
         yieldToObjection(state, node, steps);
         quarantineOnRequest(state, node, steps);
+        lateSteps.steps(state, node, steps);
         for (int peer = A; peer <= lastNode; peer++) {
           boolean samePlacement = state.nodes[peer].placement == state.nodes[node].placement;
           if (peer != node
@@ -220,12 +225,20 @@ final class ProtocolModel {
   /// A home logs, and votes for, the first content that it gets.
   private void takeOffer(ModelState state, int home, Steps steps) {
     ModelNode self = state.nodes[home];
-    if (self.content == NOTHING && !self.quarantined && !self.isCopying()) {
-      steps.external("%s logs X from a laptop", home, next -> next.nodes[home].content = X);
+    if (self.content == NOTHING
+        && !self.quarantined
+        && !self.isCopying()
+        && !self.refusesNewSteps()) {
+      steps.external("%s logs X from a laptop", home, next -> log(next.nodes[home], X));
       if (lastContent == Y) {
         steps.external("%s logs Y from a laptop", home, next -> next.nodes[home].content = Y);
       }
     }
+  }
+
+  private void log(ModelNode node, int content) {
+    node.content = content;
+    node.votedTentatively = node.inSync && scenario.has(SCRIPT);
   }
 
   /// Three plain votes save a step, and so do two pledges. With two votes, a home asks for pledges.
@@ -251,7 +264,14 @@ final class ProtocolModel {
             next.shown |= content;
           });
     }
-    if (votes + pledges >= 2 && scenario.has(FORGER)) {
+    int tentative =
+        content == X && !scenario.has(PLEDGE_ON_TENTATIVE_VOTES)
+            ? count(state, self.placement, ModelNode::isTentative)
+            : 0;
+    if (votes + pledges - tentative < 2) {
+      return;
+    }
+    if (scenario.has(FORGER)) {
       int request = pledgeRequest(self.placement, content);
       int otherVotes =
           count(
@@ -265,7 +285,7 @@ final class ProtocolModel {
             next.pledgeRequests |= request;
             witnesses.onPledgeRequest(next, request, otherVotes);
           });
-    } else if (votes + pledges >= 2) {
+    } else {
       // With one content, a request that arrives late can do no harm, so it need not be kept.
       pledge(state, home, content, steps);
     }
@@ -341,9 +361,10 @@ final class ProtocolModel {
     if (other.content != NOTHING
         && self.content == NOTHING
         && (!self.quarantined || waivesQuarantine(state, home, other.content))
+        && !self.refusesNewSteps()
         && !ignoresUnsaved) {
       steps.automatic(
-          "%s logs what %s has", home, peer, next -> next.nodes[home].content = other.content);
+          "%s logs what %s has", home, peer, next -> log(next.nodes[home], other.content));
     }
     if (other.knowsSaved && !self.knowsSaved) {
       steps.automatic(
@@ -455,7 +476,7 @@ final class ProtocolModel {
 
   /// A clean newcomer takes nothing unsaved, pledged or not, until it has two intact sources. Nor
   /// does a disk that may be old, unless it is cleared.
-  private boolean isTooEarly(ModelState state, int home) {
+  boolean isTooEarly(ModelState state, int home) {
     return state.nodes[home].isCopying()
         && (isCleanNewcomer(state, home)
             || state.nodes[home].copied
@@ -580,6 +601,7 @@ final class ProtocolModel {
       ModelNode voter = state.nodes[home];
       if (counts(state, voter, state.guestPlacement)
           && voter.content == X
+          && !voter.isTentative()
           && (voter.pledged ? witnesses.mayAnnouncePledge(state, voter) : !isProvisional(voter))) {
         steps.external(
             voter.pledged ? "the guest gets %s's pledge" : "the guest gets %s's vote",
@@ -1351,7 +1373,7 @@ final class ProtocolModel {
     return count(state, state.placement, it -> it.complete) == 3;
   }
 
-  private int count(ModelState state, int placement, Predicate<ModelNode> test) {
+  int count(ModelState state, int placement, Predicate<ModelNode> test) {
     int count = 0;
     for (ModelNode node : state.nodes) {
       count += counts(state, node, placement) && test.test(node) ? 1 : 0;

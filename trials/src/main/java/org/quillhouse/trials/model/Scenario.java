@@ -25,6 +25,10 @@ record Scenario(Set<Feature> features) {
     FORGER,
     /// A guest that has met another content asks homes to quarantine the author, as for a clone.
     CLONE,
+    /// With `FORGER`: the two contents are a script's write and its cancellation (R22).
+    SCRIPT,
+    /// Homes take an order to archive the story, and note it (R23).
+    ARCHIVING,
     /// A disk comes back empty.
     WIPE,
     /// A disk comes back rolled back.
@@ -46,6 +50,8 @@ record Scenario(Set<Feature> features) {
     WITNESSES,
     /// With a snapshot: its node changes its witnesses or goes without, and one loses its disk.
     NEW_WITNESSES,
+    /// With `NEW_WITNESSES`: one of its lists has three pairs, of which any two will do (R18).
+    THREE_PAIRS,
     /// A home that is copying gets itself covered (R19).
     COVER,
     /// A home that is copying skips a story of which all three homes have had one digest (R12).
@@ -180,6 +186,11 @@ record Scenario(Set<Feature> features) {
     /// With `EQUAL_DIGESTS`: a cleared home goes by one source's digest though the shard has moved
     /// (R12).
     TWO_DIGESTS_IN_A_MOVE,
+
+    /// With `SCRIPT`: tentative votes for a write lead to its pledge (R22).
+    PLEDGE_ON_TENTATIVE_VOTES,
+    /// With `ARCHIVING`: a home whose disk may be old notes the order too (R23).
+    NOTE_WHILE_UNVERIFIED,
 
     /// With `UNUSED_MOVE`: two old homes' records are enough to show that it has never voted (R16).
     TWO_RECORDS,

@@ -23,6 +23,11 @@ final class WitnessRules {
   /// The lists that the subject can have. Each pair is a set of three witnesses.
   private static final int[][] LISTS = {{0b011}, {0b110}, {}, {0b011, 0b110}};
 
+  /// With `THREE_PAIRS`, in the place of the last list. Two of these witness a write, and two
+  /// clear. Each stands for a pair, since a pair has noted a write if either node has, and clears
+  /// only if neither has.
+  private static final int[] ANY_TWO_OF_THREE = {0b011, 0b110, 0b101};
+
   private static final int NOBODY = -1;
 
   private final Scenario scenario;
@@ -198,7 +203,7 @@ final class WitnessRules {
         (now.snapshot == Snapshot.RESTORED ? now.witnessesAhead : 0)
             | (scenario.has(Feature.BLANK_WITNESS_CLEARS) ? 0 : now.blankWitnesses);
     int needed = scenario.has(Feature.ONE_WITNESS_CLEARS) ? 1 : 2;
-    for (int pair : LISTS[now.list]) {
+    for (int pair : pairsOf(now.list)) {
       if (Integer.bitCount(pair & ~against) >= needed) {
         return true;
       }
@@ -249,10 +254,16 @@ final class WitnessRules {
 
   private boolean isWitnessedBy(RebootState now, int list) {
     int noted = 0;
-    for (int pair : LISTS[list]) {
+    for (int pair : pairsOf(list)) {
       noted += (pair & now.witnessesAhead) != 0 ? 1 : 0;
     }
-    return noted == LISTS[list].length || (noted > 0 && scenario.has(Feature.ONE_PAIR_WITNESSES));
+    return noted == pairsOf(list).length || (noted > 0 && scenario.has(Feature.ONE_PAIR_WITNESSES));
+  }
+
+  private int[] pairsOf(int list) {
+    return list == LISTS.length - 1 && scenario.has(Feature.THREE_PAIRS)
+        ? ANY_TWO_OF_THREE
+        : LISTS[list];
   }
 
   private int fellows(ModelState state) {

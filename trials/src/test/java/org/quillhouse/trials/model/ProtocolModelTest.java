@@ -7,6 +7,7 @@ import static org.quillhouse.trials.model.ProtocolModel.LOST;
 import static org.quillhouse.trials.model.ProtocolModel.OLD_READ;
 import static org.quillhouse.trials.model.ProtocolModel.ONE_COPY;
 import static org.quillhouse.trials.model.ProtocolModel.TWICE_SAVED;
+import static org.quillhouse.trials.model.Scenario.Feature.ARCHIVING;
 import static org.quillhouse.trials.model.Scenario.Feature.AT_ONCE;
 import static org.quillhouse.trials.model.Scenario.Feature.BLANK_WITNESS_CLEARS;
 import static org.quillhouse.trials.model.Scenario.Feature.CHANGE_WHILE_UNVERIFIED;
@@ -32,6 +33,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.NEW_WITNESSES;
 import static org.quillhouse.trials.model.Scenario.Feature.NEXT_LOSS;
 import static org.quillhouse.trials.model.Scenario.Feature.NOTED_IN_MEMORY;
+import static org.quillhouse.trials.model.Scenario.Feature.NOTE_WHILE_UNVERIFIED;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_NEWS_OF_RESTART;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_REGISTERING;
@@ -40,6 +42,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.ONE_FELLOW_WITNESSES;
 import static org.quillhouse.trials.model.Scenario.Feature.ONE_PAIR_WITNESSES;
 import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
 import static org.quillhouse.trials.model.Scenario.Feature.ONE_WITNESS_CLEARS;
+import static org.quillhouse.trials.model.Scenario.Feature.PLEDGE_ON_TENTATIVE_VOTES;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
@@ -50,6 +53,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESS
 import static org.quillhouse.trials.model.Scenario.Feature.REFUSE_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
+import static org.quillhouse.trials.model.Scenario.Feature.SCRIPT;
 import static org.quillhouse.trials.model.Scenario.Feature.SNAPSHOT_A;
 import static org.quillhouse.trials.model.Scenario.Feature.STALE_DIGESTS;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_COPY;
@@ -84,6 +88,8 @@ class ProtocolModelTest {
         Scenario.of(READ, WITNESSES, REBOOT, DEAD_HOME),
         Scenario.of(READ, WITNESSES, REBOOT, WIPE, ROLLBACK),
         Scenario.of(READ, WITNESSES, SNAPSHOT_A, MOVE, MAY_STALL),
+        Scenario.of(ARCHIVING, WITNESSES, SNAPSHOT_A, MAY_STALL),
+        Scenario.of(FORGER, SCRIPT, WIPE),
         Scenario.of(COVER, WIPE, SNAPSHOT_A, AT_ONCE, MAY_STALL));
   }
 
@@ -125,6 +131,8 @@ class ProtocolModelTest {
         arguments(Scenario.of(READ, WITNESSES, SNAPSHOT_A, MOVE, UNWITNESSED_MOVES), OLD_READ),
         arguments(Scenario.of(READ, WITNESSES, SNAPSHOT_A, MOVE, FORGET_THE_REPLACED), OLD_READ),
         arguments(Scenario.of(COVER, WIPE, SNAPSHOT_A, AT_ONCE, COVER_ONE_WAY), LOST),
+        arguments(Scenario.of(ARCHIVING, WITNESSES, SNAPSHOT_A, NOTE_WHILE_UNVERIFIED), ONE_COPY),
+        arguments(Scenario.of(FORGER, SCRIPT, WIPE, PLEDGE_ON_TENTATIVE_VOTES), ModelChecker.STUCK),
         arguments(Scenario.of(REBOOT, DEAD_HOME), ModelChecker.STUCK),
         // Without witnesses, only an operator can tell a reboot from a snapshot while another disk
         // is lost (R16).
