@@ -9,4 +9,5 @@ The second report had come a moment too soon. So it counted as a report, and sho
 
 **Fix.** Only believed reports count. A step that comes after an archiving is judged by the same rule.
 
-**Test.** `SimulationTest.nothingLandsAfterAKeyThirtySecondsOrAnArchiving`, whose seed 226 fails without the fix. No test stages the race by itself.
+**Test.** `SimulationTest.nothingLandsAfterAKeyThirtySecondsOrAnArchiving`, whose seed 226 fails without the fix. `LateWriteTest.anEmptyHomeTakesNoOverdueWriteOnAReportThatItCannotYetBelieve` stages the race.
+It stalls the third home's disk, so that this reports three seconds before it can confirm the empty home's start. Without the fix the empty home logs the write.

@@ -19,6 +19,7 @@ import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.PutPrecondition;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
@@ -32,6 +33,7 @@ import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 import org.quillhouse.trials.simulator.actors.OneArchiving;
+import org.quillhouse.trials.simulator.world.SimNetwork;
 
 /// A node offers a script's write as a laptop would, so here a laptop offers the same steps.
 class LateWriteTest {
@@ -137,6 +139,37 @@ class LateWriteTest {
 
     assertThat(savedText()).isEqualTo("Dead: 1");
     assertNoAlarm();
+  }
+
+  /// The third home's report shows nothing until its slow disk has the empty home's start (R15).
+  @Test
+  void anEmptyHomeTakesNoOverdueWriteOnAReportThatItCannotYetBelieve() {
+    openBeforeAPatch();
+    leaveALargeWriteWithTheFirstHome();
+    ben.machine.offline();
+    Server first = cluster.servers.getFirst();
+    Server third = cluster.servers.getLast();
+    kill(cluster.servers.get(1));
+    cluster.pass(40_000);
+    var cuts =
+        List.of(
+            new SimNetwork.Cut(List.of(first.host), List.of(third.host)),
+            new SimNetwork.Cut(List.of(third.host), List.of(first.host)));
+    cuts.forEach(cluster.network::cut);
+    cluster.pass(10_000);
+    first.host.largestPacketToNodes = Integer.MAX_VALUE;
+
+    third.stallWritesFor(3_000);
+    Server empty = cluster.wipe(cluster.servers.get(1));
+    cluster.millisUntil(empty.node::isReady);
+    empty.node.read("roll", _ -> {});
+    cluster.pass(2_500);
+    assertThat(empty.disk.contentsOf(DiskLayout.storyPrefix("roll")).count(WRITE)).isOne();
+    cluster.pass(10_000);
+    cuts.forEach(cluster.network::mend);
+    cluster.pass(10_000);
+
+    assertThat(savedText()).isEqualTo("Dead: 1");
   }
 
   @Test
