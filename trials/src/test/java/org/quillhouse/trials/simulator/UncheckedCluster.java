@@ -148,7 +148,7 @@ final class UncheckedCluster {
     return restart(server, server.disk);
   }
 
-  private Server restart(Server server, DurableState disk) {
+  Server restart(Server server, DurableState disk) {
     server.process.end();
     server.host.onDeath(false);
     var fresh = new Server(server.member, disk);

@@ -147,6 +147,17 @@ public final class CopyRules {
     }
   }
 
+  /// The same for an archived story. A folder that may be old lacks no vote for it, if it has the
+  /// note (R23).
+  public void refuseAfterArchiving(Author author) {
+    Shard shard = story.shard();
+    if (shard.isRestored() && shard.notedArchivings().contains(story.id()) && !isTooEarly()) {
+      replica.quarantine(author);
+    } else {
+      refuseIfNeverSaved(author);
+    }
+  }
+
   /// Whether this home should put off a step that has come too late (R22, R23). It cannot come into
   /// sync without a second source, and that one may show that the step was never saved.
   public boolean putsOffLateSteps() {

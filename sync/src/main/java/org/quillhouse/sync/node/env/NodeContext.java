@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -54,6 +55,7 @@ public final class NodeContext {
   private long ordersToldMillis = Long.MIN_VALUE;
   private boolean wasRebuilt;
   private Predicate<String> archivedStories = _ -> false;
+  private Function<String, Optional<String>> predecessors = _ -> Optional.empty();
   private volatile Map<Integer, Long> lastRebuilds = Map.of();
   private final Clock clock = new StoppingClock();
   private final Freshness freshness;
@@ -142,8 +144,15 @@ public final class NodeContext {
     return archivedStories;
   }
 
-  public void setArchivedStories(Predicate<String> isArchived) {
+  /// The story whose text `archive` is carrying on into this one just now.
+  public Optional<String> predecessorOfUnfinished(String story) {
+    return predecessors.apply(story);
+  }
+
+  public void setArchivedStories(
+      Predicate<String> isArchived, Function<String, Optional<String>> predecessorOfUnfinished) {
     archivedStories = isArchived;
+    predecessors = predecessorOfUnfinished;
   }
 
   /// Whether a restore or `cluster recover` may have lost edits that laptops still have.

@@ -62,6 +62,7 @@ public final class StorySaver {
   private final Clock clock;
   private final Voter voter;
   private final UndecidedWrites undecidedWrites;
+  private final LateEdits lateEdits;
   private final PledgeRound pledgeRound;
   private final Equivocations equivocations;
   private final PassiveHome passiveHome;
@@ -92,6 +93,7 @@ public final class StorySaver {
     pledgeRound =
         new PledgeRound(
             upstreams, senders, undecidedWrites, followed, context, services.thirdVoteWaits());
+    lateEdits = new LateEdits(followed, context);
     var limits =
         new AdmissionLimits(
             story,
@@ -105,7 +107,7 @@ public final class StorySaver {
             limits,
             equivocations,
             undecidedWrites,
-            new LateEdits(followed, context),
+            lateEdits,
             pledgeRound,
             passiveHome,
             forwarder,
@@ -154,6 +156,7 @@ public final class StorySaver {
       story.residency().use();
     }
     if (!steps.isEmpty() && copyRules.takesPledgesFrom(node.caller())) {
+      lateEdits.noteArchiving();
       pledgeRound.adopt(votes.getFirst(), admission.wholeOf(node, steps));
     }
     pledgeRound.pledge(votes);
@@ -220,10 +223,12 @@ public final class StorySaver {
   }
 
   public Report report(int subscriptionId, long probe) {
+    lateEdits.noteArchiving();
     return voter.report(subscriptionId, probe);
   }
 
   public void reportToSelf(long probe) {
+    lateEdits.noteArchiving();
     voter.reportToSelf(probe);
   }
 

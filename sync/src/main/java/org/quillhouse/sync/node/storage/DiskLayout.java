@@ -60,7 +60,8 @@ public final class DiskLayout {
     COVERED,
     SEEN_WHOLE,
     JOINING_MAY_BE_CLEARED,
-    PROGRESS_TRAIL
+    PROGRESS_TRAIL,
+    NOTED_ARCHIVING
   }
 
   /// How far a shard's completion record can be trusted (R16). The order is part of the format.
@@ -162,6 +163,11 @@ public final class DiskLayout {
   /// Records that all three homes were complete under the placement `number` (R18).
   public static Disk.Put seenWhole(int shard, int number) {
     return put(fact(Fact.SEEN_WHOLE, shard), out -> out.writeVarint(number));
+  }
+
+  /// Records that this home knew the story to be archived, and had all its own votes (R23).
+  public static Disk.Put notedArchiving(int shard, String story) {
+    return put(fact(Fact.NOTED_ARCHIVING, story), out -> out.writeVarint(shard));
   }
 
   static Disk.Put progressTrail(int place, DiskProgress progress) {

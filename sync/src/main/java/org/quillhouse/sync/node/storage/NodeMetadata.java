@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.storage;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +44,7 @@ public final class NodeMetadata {
   private final Set<String> witnessOf = new HashSet<>();
   private final Set<Integer> covered = new HashSet<>();
   private final Map<Integer, Integer> seenWhole = new HashMap<>();
+  private final Map<Integer, List<String>> notedArchivings = new HashMap<>();
 
   private NodeMetadata() {}
 
@@ -163,6 +165,11 @@ public final class NodeMetadata {
     return seenWhole.getOrDefault(shard, 1);
   }
 
+  /// See [DiskLayout#notedArchiving].
+  public List<String> notedArchivings(int shard) {
+    return notedArchivings.getOrDefault(shard, List.of());
+  }
+
   private void add(Disk.Entry entry) {
     var in = new ByteReader(entry.value());
     String name = DiskLayout.nameOf(entry.key());
@@ -192,6 +199,8 @@ public final class NodeMetadata {
       case WITNESS_OF -> witnessOf.add(name);
       case COVERED -> covered.add(Integer.valueOf(name));
       case SEEN_WHOLE -> seenWhole.put(Integer.valueOf(name), in.readInt());
+      case NOTED_ARCHIVING ->
+          notedArchivings.computeIfAbsent(in.readInt(), _ -> new ArrayList<>()).add(name);
       case MEMBERS -> members = ValueCodecs.readList(in, ValueCodecs::readMember);
       case PEER_PROGRESS -> peerProgress.put(name, ValueCodecs.readProgress(in));
       case PEER_CLOCKS ->

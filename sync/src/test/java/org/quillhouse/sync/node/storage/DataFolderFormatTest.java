@@ -77,6 +77,7 @@ class DataFolderFormatTest {
       case WITNESS_OF -> DiskLayout.put(DiskLayout.fact(fact, "n2"), _ -> {});
       case PROGRESS_TRAIL -> DiskLayout.progressTrail(258, PROGRESS);
       case SEEN_WHOLE -> DiskLayout.seenWhole(SHARD, 3);
+      case NOTED_ARCHIVING -> DiskLayout.notedArchiving(SHARD, "budget");
       case NEVER_VOTED, JOINING_IN_DOUBT, JOINING_MAY_BE_CLEARED, COVERED ->
           DiskLayout.put(DiskLayout.fact(fact, SHARD), _ -> {});
       case PEER_CLOCKS ->

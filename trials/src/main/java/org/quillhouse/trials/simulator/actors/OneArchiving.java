@@ -5,7 +5,12 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.access.AccessPolicy;
 
 /// The orders of a cluster in which one story has been archived.
-public record OneArchiving(String archived, String successor) implements AccessPolicy.Archivings {
+public record OneArchiving(String archived, String successor, boolean isFinished)
+    implements AccessPolicy.Archivings {
+  public OneArchiving(String archived, String successor) {
+    this(archived, successor, true);
+  }
+
   @Override
   public @Nullable String successorOf(String story) {
     return story.equals(archived) ? successor : null;
@@ -18,7 +23,7 @@ public record OneArchiving(String archived, String successor) implements AccessP
 
   @Override
   public boolean isUnfinished(String story) {
-    return false;
+    return !isFinished && story.equals(successor);
   }
 
   @Override
@@ -28,8 +33,9 @@ public record OneArchiving(String archived, String successor) implements AccessP
 
   @Override
   public List<String> lineOf(String story) {
-    return story.equals(archived) || story.equals(successor)
-        ? List.of(successor, archived)
-        : List.of(story);
+    if (!story.equals(archived) && !story.equals(successor)) {
+      return List.of(story);
+    }
+    return isFinished ? List.of(successor, archived) : List.of(archived);
   }
 }
