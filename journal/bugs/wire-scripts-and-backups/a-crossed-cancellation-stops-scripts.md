@@ -1,11 +1,12 @@
-# A write that crossed its cancellation stops a story's scripts while a home is down (open)
+# One dead home stopped a story's scripts, once a write had crossed its cancellation
 
 **Found by** an audit, by reading.
 
-**How it showed.** In the simulator, a node crashes in a PUT. The story's later writes wait until all three homes are up.
+**How it showed.** With one home dead, a guest's PUT and a key reached the other two in opposite orders. That PUT was never decided, so every later write to the story waited until the shard had three homes again.
 
-**Cause.** The write and its cancellation are in dispute, and the dead home may have pledged either.
+**Cause.** Each home objected to the other's content, and both dropped theirs. Only a pledge could then decide the step, and the dead home might have pledged either content.
 
-**Fix.** None. The cure is [the same as for a clone](../replication/clone-waits-for-the-third-home.md), and [a mistake in it would save words twice](../../decisions/waits-that-remain.md#not-forced).
+**Fix.** [A vote for a write is tentative](../../decisions/tentative-votes.md), so the home that has the write can pledge the cancellation instead.
 
-**Tests.** `LateWriteTest.aWriteThatCrosses…` is expected to fail.
+**Tests.** `LateWriteTest.aWriteThatCrossesItsCancellationIsDecidedByTwoHomes` and `aPutThatAKeyHasCrossedIsCancelledWhileAHomeIsDead` fail without it. `noHomePledgesAWriteThatAnotherMayYetCancel` fails if tentative votes lead to a pledge.
+`aWriteThatCrossesItsCancellationIsDecidedThoughItsHomeHasRestarted` shows what is left, and is expected to fail.

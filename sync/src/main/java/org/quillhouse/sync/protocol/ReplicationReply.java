@@ -56,11 +56,10 @@ public sealed interface ReplicationReply extends Reply.ToNodeOnSubscription {
 
   /// The votes or pledges of a home that is in sync: its disk has these authors' edits (R5).
   ///
-  /// @param pledged true for pledges, which it gives up only for saved steps; false for votes
   /// @param provisional whether the home is a newcomer that is still copying the shard. Its vote
   ///   may then be one of the two that lead to pledges, but not one of three that save.
   record Votes(
-      int subscriptionId, long placement, boolean pledged, boolean provisional, List<Vote> votes)
+      int subscriptionId, long placement, VoteKind kind, boolean provisional, List<Vote> votes)
       implements ReplicationReply {}
 
   /// This home has not taken a [ReplicationRequest.ForwardAhead] of this author's keys.

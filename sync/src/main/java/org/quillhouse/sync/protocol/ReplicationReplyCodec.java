@@ -60,7 +60,7 @@ final class ReplicationReplyCodec {
       case Votes votes -> {
         begin(out, VOTES, votes.subscriptionId());
         out.writeLong(votes.placement());
-        out.writeBoolean(votes.pledged());
+        out.writeVarint(votes.kind().ordinal());
         out.writeBoolean(votes.provisional());
         writeList(out, votes.votes(), ValueCodecs::writeVote);
       }
@@ -101,7 +101,7 @@ final class ReplicationReplyCodec {
           new Votes(
               in.readInt(),
               in.readLong(),
-              in.readBoolean(),
+              readEnum(in, VoteKind.values()),
               in.readBoolean(),
               readList(in, ValueCodecs::readVote));
       case DIFFERS -> new Differs(in.readInt(), in.readAuthor(), in.readInt());

@@ -34,6 +34,10 @@ public sealed interface ReplicationRequest extends Request.FromNodeOnSubscriptio
   record AskForPledges(int subscriptionId, long placement, List<Vote> votes, byte[] batch)
       implements ReplicationRequest {}
 
+  /// Says that two homes have voted for these steps, one of them at least tentatively, and asks the
+  /// receiver for a plain vote (R22).
+  record AskForFirmVotes(int subscriptionId, List<Vote> votes) implements ReplicationRequest {}
+
   /// Tells a home that does not follow the sender how far some authors are saved there.
   record TellSaved(int subscriptionId, List<Vote> saved) implements ReplicationRequest {}
 

@@ -31,6 +31,7 @@ final class ReplicationRequestCodec {
   private static final int NEEDED = 88;
   private static final int ANNOUNCE = 89;
   private static final int FORWARD_AHEAD = 90;
+  private static final int ASK_FOR_FIRM_VOTES = 91;
 
   private static final int ACCESS_RECORDS = 110;
 
@@ -47,6 +48,10 @@ final class ReplicationRequestCodec {
         out.writeLong(placement);
         writeList(out, votes, ValueCodecs::writeVote);
         out.writeBytes(batch);
+      }
+      case ReplicationRequest.AskForFirmVotes(int subscriptionId, var votes) -> {
+        begin(out, ASK_FOR_FIRM_VOTES, subscriptionId);
+        writeList(out, votes, ValueCodecs::writeVote);
       }
       case Forward(int subscriptionId, byte[] batch, long checksum) -> {
         begin(out, FORWARD, subscriptionId);
@@ -102,6 +107,8 @@ final class ReplicationRequestCodec {
       case ASK_FOR_PLEDGES ->
           new AskForPledges(
               in.readInt(), in.readLong(), readList(in, ValueCodecs::readVote), in.readBytes());
+      case ASK_FOR_FIRM_VOTES ->
+          new ReplicationRequest.AskForFirmVotes(in.readInt(), readList(in, ValueCodecs::readVote));
       case TELL_SAVED -> new TellSaved(in.readInt(), readList(in, ValueCodecs::readVote));
       case FORWARD -> new Forward(in.readInt(), in.readBytes(), in.readLong());
       case FORWARD_AHEAD ->

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -164,7 +165,7 @@ class LateWriteTest {
     cluster.millisUntil(empty.node::isReady);
     empty.node.read("roll", _ -> {});
     cluster.pass(2_500);
-    assertThat(empty.disk.contentsOf(DiskLayout.storyPrefix("roll")).count(WRITE)).isOne();
+    assertThat(stepsOfTheWriteOn(empty)).isOne();
     cluster.pass(10_000);
     cuts.forEach(cluster.network::mend);
     cluster.pass(10_000);
@@ -326,8 +327,17 @@ class LateWriteTest {
   }
 
   @Test
-  @KnownBug("the write's steps while a home is down")
   void aWriteThatCrossesItsCancellationIsDecidedByTwoHomes() {
+    crossAWriteWithItsCancellation(/* restartsItsHome= */ false);
+  }
+
+  @Test
+  @KnownBug("the write's steps while a home is down")
+  void aWriteThatCrossesItsCancellationIsDecidedThoughItsHomeHasRestarted() {
+    crossAWriteWithItsCancellation(/* restartsItsHome= */ true);
+  }
+
+  private void crossAWriteWithItsCancellation(boolean restartsItsHome) {
     OpenStory desk = openBeforeAPatch();
     OpenStory slow = scriptAt(cluster.servers.getFirst()).open("roll");
     OpenStory next = scriptAt(cluster.servers.getLast()).open("roll");
@@ -338,12 +348,72 @@ class LateWriteTest {
     slow.take(planIn(slow));
     next.take(List.of(PutField.cancellationOf(new Id(WRITE, 0))));
     cluster.pass(500);
+    if (restartsItsHome) {
+      cluster.restart(cluster.servers.getFirst());
+    }
     mend.run();
     cluster.pass(60_000);
     int meanwhile = desk.replica().history().count(WRITE);
     assertNoAlarm();
 
     assertThat(meanwhile).as("the write's steps while a home is down").isGreaterThan(1);
+  }
+
+  /// The key comes first to one home, and the PUT to the other.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aPutThatAKeyHasCrossedIsCancelledWhileAHomeIsDead(int dead) {
+    var six = new UncheckedCluster(6, 512 << 20);
+    var homes = new ArrayList<>(six.servers.stream().filter(it -> it.isHomeOf("roll")).toList());
+    Server guest = six.servers.stream().filter(it -> !homes.contains(it)).findFirst().orElseThrow();
+    kill(homes.remove(dead));
+    OpenStory desk = six.laptop("ben", homes.getLast(), true).open("roll");
+    desk.insert(0, "Dead: 1");
+    OpenStory script = six.script("ana", guest).open("roll");
+    six.millisUntil(() -> desk.unsaved() == 0 && script.isLive());
+    String put = new PutPrecondition(Set.of(Section.BODY), 7, LossStamp.NONE).spelled();
+    script.take(List.of(openingOf(WRITE, put)));
+    six.pass(2_000);
+
+    six.delayBetweenServers(20);
+    six.loneNodesTakeEdits = true;
+    script.take(planIn(script));
+    six.pass(10);
+    desk.insert(0, "Unconfirmed. ");
+    six.pass(2_000);
+
+    assertThat(desk.unsaved()).isZero();
+    assertThat(desk.replica().history().editsOf(WRITE, 1, 3))
+        .containsExactly(PutField.cancellationOf(new Id(WRITE, 0)));
+  }
+
+  /// The second home sees two votes for its write, and the first never hears that. A pledge would
+  /// leave a refill to choose between two.
+  @Test
+  void noHomePledgesAWriteThatAnotherMayYetCancel() {
+    OpenStory desk = openBeforeAPatch();
+    Server first = cluster.servers.getFirst();
+    Server second = cluster.servers.get(1);
+    OpenStory slow = scriptAt(second).open("roll");
+    OpenStory next = scriptAt(cluster.servers.getLast()).open("roll");
+    cluster.loneNodesTakeEdits = true;
+    cluster.pass(500);
+    Runnable mend = cluster.cutOff(cluster.servers.getLast());
+    next.take(List.of(PutField.cancellationOf(new Id(WRITE, 0))));
+    cluster.delayBetweenServers(50);
+    List<String> pledgesBefore = pledgesOn(second);
+    slow.take(planIn(slow));
+    cluster.millisUntil(() -> stepsOfTheWriteOn(first) == 3);
+    cluster.network.cut(new SimNetwork.Cut(List.of(second.host), List.of(first.host)));
+    cluster.pass(300);
+    kill(second);
+
+    mend.run();
+    cluster.pass(5_000);
+
+    assertThat(desk.replica().history().editsOf(WRITE, 1, 3))
+        .containsExactly(PutField.cancellationOf(new Id(WRITE, 0)));
+    assertThat(pledgesOn(second)).isEqualTo(pledgesBefore);
   }
 
   @Test
@@ -463,6 +533,17 @@ class LateWriteTest {
     read.take(planIn(read, "request ".repeat(250)));
     cluster.pass(100);
     script.machine.offline();
+  }
+
+  private static int stepsOfTheWriteOn(Server home) {
+    return home.disk.contentsOf(DiskLayout.storyPrefix("roll")).count(WRITE);
+  }
+
+  private static List<String> pledgesOn(Server home) {
+    return home.disk.read(DiskLayout.storyPrefix("roll")).stream()
+        .filter(it -> DiskLayout.sectionOf(it.key()) == DiskLayout.Section.PLEDGED)
+        .map(it -> HexFormat.of().formatHex(it.value()))
+        .toList();
   }
 
   private static void kill(Server server) {

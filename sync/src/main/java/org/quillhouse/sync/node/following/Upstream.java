@@ -362,6 +362,12 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     }
   }
 
+  void askForFirmVotes(List<Vote> votes) {
+    if (isHome() && state != State.CLOSED) {
+      peer.send(new ReplicationRequest.AskForFirmVotes(subscriptionId, votes));
+    }
+  }
+
   void tellSaved(List<Vote> saved) {
     if (isHome() && state != State.CLOSED) {
       peer.send(new ReplicationRequest.TellSaved(subscriptionId, saved));
@@ -459,7 +465,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   private void onVotes(ReplicationReply.Votes durable) {
     if (isHome() && durable.placement() == story.shard().fingerprint()) {
       writeQuorum.setProvisional(slot, durable.provisional());
-      writeQuorum.vote(slot, durable.votes(), durable.pledged());
+      writeQuorum.vote(slot, durable.votes(), durable.kind());
       if (writeQuorum.hasDecided()) {
         story.settle();
       }

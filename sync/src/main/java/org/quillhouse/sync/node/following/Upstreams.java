@@ -234,6 +234,10 @@ public final class Upstreams {
     }
   }
 
+  public void askForFirmVotes(List<Vote> votes) {
+    upstreams.forEach(upstream -> upstream.askForFirmVotes(votes));
+  }
+
   public void askToQuarantine(Author author) {
     upstreams.forEach(upstream -> upstream.askToQuarantine(author));
   }

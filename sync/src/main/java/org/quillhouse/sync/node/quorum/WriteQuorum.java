@@ -11,6 +11,7 @@ import org.quillhouse.sync.node.replica.AuthorSet;
 import org.quillhouse.sync.node.replica.Ballot;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.protocol.Vote;
+import org.quillhouse.sync.protocol.VoteKind;
 import org.quillhouse.text.edit.Author;
 
 /// The write quorum of one story (R5). It saves the steps that all three homes have voted for, or
@@ -23,16 +24,22 @@ public final class WriteQuorum {
   /// Votes can arrive before the edits that they are for. They are cumulative, so a few are enough.
   private static final int MAX_EARLY_VOTES = 16;
 
-  private record EarlyVote(int slot, Vote vote, boolean pledged) {}
+  private record EarlyVote(int slot, Vote vote, VoteKind kind) {}
 
   /// Hears that the author's steps from `from` up to `to` have just got their second vote.
   public interface Listener {
     void onSecondVote(AuthorProgress progress, int from, int to);
+
+    /// The same for steps that had two votes already, of which one at least was tentative.
+    default void onSecondFirmVote(AuthorProgress progress, int from, int to) {}
   }
 
   private final StoryReplica replica;
   private final Listener listener;
   private Map<Author, List<EarlyVote>> earlyVotes = Collections.emptyMap();
+
+  /// Votes for other content than this replica has, until the end of this turn.
+  private List<Vote> rivalVotes = List.of();
 
   /// Authors with enough votes or pledges for more than is saved. They wait only for what their
   /// edits refer to.
@@ -54,14 +61,14 @@ public final class WriteQuorum {
         isProvisional ? provisionalSlots | (1 << slot) : provisionalSlots & ~(1 << slot);
   }
 
-  public void vote(int slot, List<Vote> votes, boolean pledged) {
+  public void vote(int slot, List<Vote> votes, VoteKind kind) {
     for (int i = 0; i < votes.size(); i++) {
-      vote(slot, votes.get(i), pledged);
+      vote(slot, votes.get(i), kind);
     }
   }
 
-  public void vote(int slot, Vote vote, boolean pledged) {
-    if (!tryCount(slot, vote, pledged)) {
+  public void vote(int slot, Vote vote, VoteKind kind) {
+    if (!tryCount(slot, vote, kind)) {
       earlyVotes = earlyVotes.isEmpty() ? new HashMap<>() : earlyVotes;
       List<EarlyVote> early = earlyVotes.computeIfAbsent(vote.author(), _ -> new ArrayList<>(2));
       if (early.size() == MAX_EARLY_VOTES) {
@@ -69,7 +76,7 @@ public final class WriteQuorum {
         // last.
         early.remove(lastSuperseded(early, slot));
       }
-      early.add(new EarlyVote(slot, vote, pledged));
+      early.add(new EarlyVote(slot, vote, kind));
     }
   }
 
@@ -77,7 +84,7 @@ public final class WriteQuorum {
   public void onProgress(Author author) {
     List<EarlyVote> early = earlyVotes.isEmpty() ? null : earlyVotes.get(author);
     if (early != null) {
-      early.removeIf(it -> tryCount(it.slot(), it.vote(), it.pledged()));
+      early.removeIf(it -> tryCount(it.slot(), it.vote(), it.kind()));
       if (early.isEmpty()) {
         earlyVotes.remove(author);
       }
@@ -89,9 +96,16 @@ public final class WriteQuorum {
     return !earlyVotes.isEmpty();
   }
 
-  /// Whether [#settle] may have anything to save.
+  /// Whether [#settle] may have anything to save, or [#takeRivalVotes] anything to give.
   public boolean hasDecided() {
-    return !decided.isEmpty();
+    return !decided.isEmpty() || !rivalVotes.isEmpty();
+  }
+
+  /// The votes that have just come for other content than this replica's unsaved steps.
+  public List<Vote> takeRivalVotes() {
+    List<Vote> taken = rivalVotes;
+    rivalVotes = List.of();
+    return taken;
   }
 
   /// Saves all that the votes allow.
@@ -119,6 +133,7 @@ public final class WriteQuorum {
 
   /// A home whose connection has ended may come back with another disk.
   public void forget(int slot) {
+    rivalVotes = List.of();
     replica.unsettled().forEach(progress -> progress.ballot().forget(slot));
     earlyVotes.values().forEach(early -> early.removeIf(it -> it.slot() == slot));
     earlyVotes.values().removeIf(List::isEmpty);
@@ -133,27 +148,41 @@ public final class WriteQuorum {
   public void clear() {
     replica.unsettled().forEach(AuthorProgress::forgetVotes);
     earlyVotes.clear();
+    rivalVotes = List.of();
     decided.clear();
   }
 
   /// Returns false if the replica has not got far enough to check the vote.
-  private boolean tryCount(int slot, Vote vote, boolean pledged) {
+  private boolean tryCount(int slot, Vote vote, VoteKind kind) {
     AuthorProgress progress = replica.find(vote.author());
     if (progress == null || vote.count() > progress.applied()) {
       return false;
     }
-    if (vote.count() > progress.saved() && progress.sumAt(vote.count()) == vote.checksum()) {
-      Ballot ballot = progress.ballot();
-      int withTwoVotesBefore = Math.max(ballot.withTwoVotes(), progress.saved());
-      ballot.add(slot, vote.count(), pledged, (provisionalSlots & (1 << slot)) != 0);
-      if (ballot.agreed() > progress.saved()) {
-        decided.include(progress);
-      }
-      if (ballot.withTwoVotes() > withTwoVotesBefore) {
-        listener.onSecondVote(progress, withTwoVotesBefore, ballot.withTwoVotes());
-      }
+    if (vote.count() <= progress.saved()) {
+      return true;
+    }
+    if (progress.sumAt(vote.count()) == vote.checksum()) {
+      count(progress, slot, vote.count(), kind);
+    } else {
+      rivalVotes = rivalVotes.isEmpty() ? new ArrayList<>(1) : rivalVotes;
+      rivalVotes.add(vote);
     }
     return true;
+  }
+
+  private void count(AuthorProgress progress, int slot, int count, VoteKind kind) {
+    Ballot ballot = progress.ballot();
+    int withTwoVotesBefore = Math.max(ballot.withTwoVotes(), progress.saved());
+    int withTwoFirmVotesBefore = Math.max(ballot.withTwoFirmVotes(), progress.saved());
+    ballot.add(slot, count, kind, (provisionalSlots & (1 << slot)) != 0);
+    if (ballot.agreed() > progress.saved()) {
+      decided.include(progress);
+    }
+    if (ballot.withTwoVotes() > withTwoVotesBefore) {
+      listener.onSecondVote(progress, withTwoVotesBefore, ballot.withTwoVotes());
+    } else if (ballot.withTwoFirmVotes() > withTwoFirmVotesBefore) {
+      listener.onSecondFirmVote(progress, withTwoFirmVotesBefore, ballot.withTwoFirmVotes());
+    }
   }
 
   /// The index of the newest vote after which its slot has voted again, or is now voting.

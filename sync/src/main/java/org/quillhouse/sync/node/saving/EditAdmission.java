@@ -351,6 +351,10 @@ final class EditAdmission {
       sender.refuse(true, "this home is still copying the story");
       return OfferOutcome.NOT_NOW;
     }
+    if (undecidedWrites.awaitsVoteOf(sender, parts.getFirst())) {
+      story.residency().use();
+      return OfferOutcome.REFUSED;
+    }
     if (equivocations.objectTo(sender, whole)) {
       return OfferOutcome.REFUSED;
     }

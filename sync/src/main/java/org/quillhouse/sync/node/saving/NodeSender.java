@@ -4,6 +4,7 @@ import java.util.List;
 import org.quillhouse.sync.node.copying.CopySource;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.protocol.Vote;
+import org.quillhouse.sync.protocol.VoteKind;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
@@ -25,7 +26,7 @@ public non-sealed interface NodeSender extends EditSender, CopySource {
   boolean isAfterFork(Edit edit);
 
   /// Sends a home all of `votes`, and a guest those that are for its own offers.
-  void tellVotes(long placement, List<Vote> votes, boolean pledged, boolean provisional);
+  void tellVotes(long placement, List<Vote> votes, VoteKind kind, boolean provisional);
 
   /// Sends this node's report unasked.
   void report();

@@ -36,6 +36,7 @@ final class PledgeRound {
   private final Upstreams upstreams;
   private final EditSenders senders;
   private final UndecidedWrites undecidedWrites;
+  private final Voter voter;
   private final LoadedStory story;
   private final CopyRules copyRules;
   private final StoryReplica replica;
@@ -47,12 +48,14 @@ final class PledgeRound {
       Upstreams upstreams,
       EditSenders senders,
       UndecidedWrites undecidedWrites,
+      Voter voter,
       FollowedStory followed,
       NodeContext context,
       ThirdVoteWaits waits) {
     this.upstreams = upstreams;
     this.senders = senders;
     this.undecidedWrites = undecidedWrites;
+    this.voter = voter;
     this.story = followed.story();
     this.copyRules = followed.copyRules();
     this.replica = story.replica();
@@ -82,6 +85,13 @@ final class PledgeRound {
     }
   }
 
+  /// The same for their second firm vote. The third has been waited for already.
+  void onSecondFirmVote(AuthorProgress progress, int from, int to) {
+    if (from < progress.awaited()) {
+      awaitThirdVote(progress, to, clock.nowMillis(), false, /* mayCome= */ false);
+    }
+  }
+
   /// Asks for what is overdue. Says whether anything may still become so.
   boolean tick() {
     long now = clock.nowMillis();
@@ -104,7 +114,7 @@ final class PledgeRound {
     }
     if (!overdue.isEmpty()) {
       ask(overdue);
-      overdue.forEach(this::sendSteps);
+      overdue.stream().filter(it -> !needsFirmVotes(it)).forEach(this::sendSteps);
     }
     return any;
   }
@@ -151,6 +161,11 @@ final class PledgeRound {
   private void awaitThirdVote(AuthorProgress progress, int count, long nowMillis, boolean isTimed) {
     boolean mayCome =
         upstreams.healthyHomes() == Placement.HOMES && !senders.hasLateKeys(progress.author.user());
+    awaitThirdVote(progress, count, nowMillis, isTimed, mayCome);
+  }
+
+  private void awaitThirdVote(
+      AuthorProgress progress, int count, long nowMillis, boolean isTimed, boolean mayCome) {
     Ballot ballot = progress.ballot();
     int slot = ballot.lastSlot();
     LateHome third = waits.home(story.shard().placement().homes().get(slot).name());
@@ -172,9 +187,29 @@ final class PledgeRound {
     if (story.isDropped()) {
       return;
     }
-    context.meters().count(Meter.PLEDGE_ROUNDS_TOTAL);
-    pledge(votes);
-    upstreams.askToPledge(votes, whom);
+    List<Vote> tentative = votes.stream().filter(this::needsFirmVotes).toList();
+    List<Vote> firm =
+        tentative.isEmpty() ? votes : votes.stream().filter(it -> !needsFirmVotes(it)).toList();
+    if (!firm.isEmpty()) {
+      context.meters().count(Meter.PLEDGE_ROUNDS_TOTAL);
+      pledge(firm);
+      upstreams.askToPledge(firm, whom);
+    }
+    if (!tentative.isEmpty()) {
+      upstreams.askForFirmVotes(tentative);
+      voter.voteFirmly(tentative);
+    }
+  }
+
+  private boolean needsFirmVotes(Vote vote) {
+    AuthorProgress progress = replica.get(vote.author());
+    return progress.ballot().needsFirmVotesFor(vote.count())
+        && !(progress.pledged() >= vote.count() && copyRules.passesOnPledges());
+  }
+
+  /// Pledges the cancellation of a write, if another home has voted for that in time (R22).
+  void onRivalVote(Vote rival) {
+    undecidedWrites.cancellationIn(rival).ifPresent(it -> adopt(rival, List.of(it)));
   }
 
   /// A home that has not voted for these steps may have others, and then needs to be given them.

@@ -92,7 +92,13 @@ public final class StorySaver {
     voter = new Voter(upstreams, senders, undecidedWrites, followed, clock);
     pledgeRound =
         new PledgeRound(
-            upstreams, senders, undecidedWrites, followed, context, services.thirdVoteWaits());
+            upstreams,
+            senders,
+            undecidedWrites,
+            voter,
+            followed,
+            context,
+            services.thirdVoteWaits());
     lateEdits = new LateEdits(followed, context);
     var limits =
         new AdmissionLimits(
@@ -161,6 +167,12 @@ public final class StorySaver {
     }
     pledgeRound.pledge(votes);
     voter.repeatPledges(node, votes);
+    story.settle();
+  }
+
+  public void onAskedForFirmVotes(NodeSender node, List<Vote> votes) {
+    passiveHome.onAsked(node);
+    voter.voteFirmly(votes);
     story.settle();
   }
 
@@ -239,6 +251,10 @@ public final class StorySaver {
     voter.resume();
   }
 
+  public void onSecondFirmVote(AuthorProgress progress, int from, int to) {
+    pledgeRound.onSecondFirmVote(progress, from, to);
+  }
+
   public void onContradicted(int slot, Author author, int step) {
     equivocations.onContradicted(slot, author, step);
   }
@@ -300,6 +316,7 @@ public final class StorySaver {
   }
 
   public void saveWhatTheVotesAllow() {
+    writeQuorum.takeRivalVotes().forEach(pledgeRound::onRivalVote);
     writeQuorum.settle();
   }
 

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.quillhouse.sync.node.following.FollowedStory;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
@@ -31,6 +33,10 @@ import org.quillhouse.text.history.SectionSteps;
 /// An opening allows any write for 30 s, and a PUT only until a key in its text is saved. A home
 /// that alone has a PUT therefore [holds back][#holdsBack] its votes. Such a key is then saved by
 /// the other two homes' pledges, and each logs the cancellation with its pledge.
+///
+/// A home's vote for a transaction is *tentative* until it is asked for a firm one, and tentative
+/// votes lead to no pledge. So if another home votes for the cancellation first, no third can have
+/// pledged the transaction, and this one [pledges the cancellation][#cancellationIn] instead.
 ///
 /// It costs a keystroke two comparisons. For the node's thread.
 final class UndecidedWrites {
@@ -47,6 +53,10 @@ final class UndecidedWrites {
     /// Another home that has offered the transaction, and is still connected (R15).
     @Nullable EditSender holder;
 
+    /// Whether this process took the transaction, and has cast no firm vote for it. A story that is
+    /// loaded cannot know that.
+    boolean hasOnlyTentativeVote;
+
     Write(
         AuthorProgress progress,
         int decidingStep,
@@ -60,6 +70,16 @@ final class UndecidedWrites {
 
     boolean isOnlyOpened() {
       return progress.applied() == decidingStep;
+    }
+
+    boolean isTentative() {
+      return hasOnlyTentativeVote
+          && progress.applied() > decidingStep
+          && progress.bound() <= decidingStep;
+    }
+
+    Edit cancellation() {
+      return PutField.cancellationOf(new Id(progress.author, decidingStep - 1));
     }
   }
 
@@ -86,6 +106,8 @@ final class UndecidedWrites {
   void onApplied(Edit last) {
     if (PutField.isOpening(last)) {
       follow(last, sync.isCopying() ? 0 : LEAST_MILLIS);
+    } else if (PutField.isCancellation(last)) {
+      writeOf(last.author()).ifPresent(it -> it.hasOnlyTentativeVote = false);
     }
   }
 
@@ -116,7 +138,47 @@ final class UndecidedWrites {
     } else if (sender.isFromStorer()) {
       write.holder = sender;
     }
+    if (write.isOnlyOpened()) {
+      write.hasOnlyTentativeVote = sync.isInSync();
+    }
     return false;
+  }
+
+  List<Vote> tentativeAmong(List<Vote> votes) {
+    return writes.isEmpty()
+        ? List.of()
+        : votes.stream().filter(it -> tentativeWriteIn(it).isPresent()).toList();
+  }
+
+  void makeFirm(Vote vote) {
+    tentativeWriteIn(vote).ifPresent(it -> it.hasOnlyTentativeVote = false);
+  }
+
+  /// The step that this home may pledge in the place of its transaction, if `rival` is for that.
+  Optional<Edit> cancellationIn(Vote rival) {
+    return tentativeWriteIn(rival)
+        .filter(it -> sync.isInSync() && rival.count() == it.decidingStep + 1)
+        .map(Write::cancellation);
+  }
+
+  /// Whether `sender` is a home whose vote for `first` this one would follow. An objection could
+  /// have it drop that step before it has voted.
+  boolean awaitsVoteOf(EditSender sender, Edit first) {
+    return !writes.isEmpty()
+        && sender instanceof NodeSender node
+        && node.isFromHome()
+        && sync.isInSync()
+        && writeOf(first.author())
+            .filter(it -> it.isTentative() && first.equals(it.cancellation()))
+            .isPresent();
+  }
+
+  private Optional<Write> writeOf(Author author) {
+    return Optional.ofNullable(writes.get(author));
+  }
+
+  private Optional<Write> tentativeWriteIn(Vote vote) {
+    return writeOf(vote.author()).filter(it -> it.isTentative() && vote.count() > it.decidingStep);
   }
 
   /// The cancellation reaches the disk with the pledge.
@@ -250,7 +312,7 @@ final class UndecidedWrites {
       copyRules.refuseIfNeverSaved(author);
       return;
     }
-    Edit cancellation = PutField.cancellationOf(new Id(author, write.decidingStep - 1));
+    Edit cancellation = write.cancellation();
     replica.addUnsaved(cancellation, context.clock().nowMillis(), false);
     forwarder.forwardSoon(List.of(cancellation));
   }

@@ -4,6 +4,7 @@ import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.copying.CopyRules;
@@ -16,6 +17,7 @@ import org.quillhouse.sync.node.quorum.WriteQuorum;
 import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.protocol.ReplicationReply.Report;
 import org.quillhouse.sync.protocol.Vote;
+import org.quillhouse.sync.protocol.VoteKind;
 
 /// This home's voter for one story. It sends the votes and pledges that save edits (R5), and the
 /// reports that reads wait for (R10). Until [StorySync] says that the home is in sync, it casts no
@@ -115,6 +117,17 @@ final class Voter {
     repeat(node, pledges);
   }
 
+  /// Binds this home to those of `asked` that it has, and votes for them again (R22).
+  void voteFirmly(List<Vote> asked) {
+    List<Vote> own =
+        asked.stream()
+            .filter(it -> story.replica().has(it) && !story.replica().hasSaved(it))
+            .filter(it -> story.replica().get(it.author()).isBoundary(it.count()))
+            .toList();
+    own.forEach(undecidedWrites::makeFirm);
+    vote(own.stream().filter(story.replica()::hasOnDisk).toList());
+  }
+
   Report report(int subscriptionId, long probe) {
     return new Report(
         subscriptionId,
@@ -210,16 +223,34 @@ final class Voter {
     checkState(sync.isInSync() && story.isHome(), "only a home that is in sync votes");
     List<Vote> votes = notHeldBack(due);
     if (!votes.isEmpty()) {
-      List<? extends NodeSender> nodes = senders.nodes();
-      for (int i = 0; i < nodes.size(); i++) {
-        tell(nodes.get(i), votes, pledged);
-      }
-      writeQuorum.setProvisional(shard.slot(), shard.votesProvisionally());
-      writeQuorum.vote(shard.slot(), votes, pledged);
+      byKind(votes, pledged, this::announce);
+    }
+  }
+
+  private void announce(List<Vote> votes, VoteKind kind) {
+    List<? extends NodeSender> nodes = senders.nodes();
+    for (int i = 0; i < nodes.size(); i++) {
+      tell(nodes.get(i), votes, kind);
+    }
+    writeQuorum.setProvisional(shard.slot(), shard.votesProvisionally());
+    writeQuorum.vote(shard.slot(), votes, kind);
+  }
+
+  private void byKind(List<Vote> votes, boolean pledged, BiConsumer<List<Vote>, VoteKind> send) {
+    List<Vote> tentative = pledged ? List.of() : undecidedWrites.tentativeAmong(votes);
+    if (tentative.isEmpty()) {
+      send.accept(votes, pledged ? VoteKind.PLEDGE : VoteKind.PLAIN);
+    } else {
+      send.accept(votes.stream().filter(it -> !tentative.contains(it)).toList(), VoteKind.PLAIN);
+      send.accept(tentative, VoteKind.TENTATIVE);
     }
   }
 
   private void tell(NodeSender node, List<Vote> votes, boolean pledged) {
-    node.tellVotes(shard.fingerprint(), votes, pledged, shard.votesProvisionally());
+    byKind(votes, pledged, (some, kind) -> tell(node, some, kind));
+  }
+
+  private void tell(NodeSender node, List<Vote> votes, VoteKind kind) {
+    node.tellVotes(shard.fingerprint(), votes, kind, shard.votesProvisionally());
   }
 }

@@ -23,6 +23,7 @@ import org.quillhouse.sync.protocol.ReplicationRequest;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.protocol.Vote;
+import org.quillhouse.sync.protocol.VoteKind;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
@@ -211,6 +212,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
       case ReplicationRequest.Forward forward -> onForward(story, forward);
       case ReplicationRequest.ForwardAhead ahead -> onForwardAhead(story, ahead);
       case ReplicationRequest.AskForPledges second -> onAskForPledges(story, second);
+      case ReplicationRequest.AskForFirmVotes asked -> onAskForFirmVotes(story, asked.votes());
       case ReplicationRequest.TellSaved notice -> story.saver().onSavedNotice(this, notice.saved());
       case ReplicationRequest.TellDated dated -> {
         mayOfferOldEdits = true;
@@ -247,10 +249,10 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   }
 
   @Override
-  public void tellVotes(long placement, List<Vote> votes, boolean pledged, boolean provisional) {
-    List<Vote> wanted = isFromHome() ? votes : takeAwaited(votes, pledged);
+  public void tellVotes(long placement, List<Vote> votes, VoteKind kind, boolean provisional) {
+    List<Vote> wanted = isFromHome() ? votes : takeAwaited(votes, kind == VoteKind.PLEDGE);
     if (!wanted.isEmpty()) {
-      send(new ReplicationReply.Votes(id(), placement, pledged, provisional, wanted), urgent);
+      send(new ReplicationReply.Votes(id(), placement, kind, provisional, wanted), urgent);
     }
   }
 
@@ -355,6 +357,13 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
       votes.forEach(vote -> awaitedPledges.merge(vote.author(), vote.count(), Math::max));
     }
     story.saver().onAskedToPledge(this, votes, second.batch());
+  }
+
+  private void onAskForFirmVotes(ServedStory story, List<Vote> votes) {
+    if (!isFromHome()) {
+      votes.forEach(vote -> awaitedVotes.merge(vote.author(), vote.count(), Math::max));
+    }
+    story.saver().onAskedForFirmVotes(this, votes);
   }
 
   private void onPace(ServedStory story, boolean nowUrgent) {

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.protocol.Vote;
+import org.quillhouse.sync.protocol.VoteKind;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
@@ -266,13 +267,13 @@ class WriteQuorumTest {
 
   /// `edit` is all of its author's steps so far.
   private void pledge(int slot, Edit edit) {
-    writeQuorum.vote(slot, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), true);
+    writeQuorum.vote(slot, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), VoteKind.PLEDGE);
     writeQuorum.settle();
     replica.checkInvariants();
   }
 
   private void vote(int slot, Edit edit) {
-    writeQuorum.vote(slot, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), false);
+    writeQuorum.vote(slot, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), VoteKind.PLAIN);
     writeQuorum.settle();
     replica.checkInvariants();
   }

@@ -9,6 +9,7 @@ import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.protocol.RequestCodec;
 import org.quillhouse.sync.protocol.Vote;
+import org.quillhouse.sync.protocol.VoteKind;
 import org.quillhouse.trials.simulator.world.Coverage;
 import org.quillhouse.trials.simulator.world.SimSocket;
 import org.quillhouse.trials.simulator.world.Violation;
@@ -39,7 +40,8 @@ public final class VoteTap implements SimSocket.Observer {
 
   @Override
   public void onReply(byte[] message) {
-    if (ReplyCodec.decode(message) instanceof ReplicationReply.Votes sent && !sent.pledged()) {
+    if (ReplyCodec.decode(message) instanceof ReplicationReply.Votes sent
+        && sent.kind() != VoteKind.PLEDGE) {
       String story = Objects.requireNonNull(stories.get(sent.subscriptionId()));
       DiskContents contents = disk.contentsOf(DiskLayout.storyPrefix(story));
       coverage.count("checked: a vote is on its disk");
