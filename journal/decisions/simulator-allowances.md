@@ -39,7 +39,7 @@ snapshot with a reboot is restored at any moment.
 | A forger's first published content counts, whichever was sent first. | Any content may win, as long as only one is ever shown (promise 4). |
 | A character that a clone typed and deleted may be missing. | A rebase leaves it out, and the text is the same. |
 | A laptop may be refused for good if the reason is "revoked". | The run did revoke its token. Its edits must still be saved with the next one. |
-| If a home of a story would have no witness of some pair left, the rack is cut off 6 s after the healing, and not at once. The story's read is then demanded as usual, unless both of the pair are dead for good. | With two nodes a rack [no protocol can answer](../bugs/replication/a-rack-cut-off-just-after-a-witness-died.md), so the check was wrong, and failed one seed in about 6,000. A witness that is never replaced still fails it. With three nodes a rack it hides an open bug, which `DeadWitnessTest` shows. Such seeds count as open bugs, of which there may be one in 100. |
+| If a home of a story would have no witness of some pair left, the rack is cut off 6 s after the healing, and not at once. The story's read is then demanded as usual, unless both of the pair are dead for good. | With two nodes a rack [no protocol can answer](../bugs/replication/a-rack-cut-off-just-after-a-witness-died.md), so the check was wrong, and failed one seed in about 6,000. A witness that is never replaced still fails it. It asks the node's own list, so a node with three pairs gets no such wait. Such seeds count as open bugs, of which there may be one in 100. |
 | If both witnesses of a node are gone for good, and so is a home or the replaced home of one of its shards, the operator starts one witness on an empty disk. | The design names [this wait](../../docs/maintain/design.md#outside-the-promises), and `WitnessesTest.twoHomesThatAreSuddenlyAlone…` demands it. Every answer is still checked, and those shards must match 5 s later. Under one seed in 100 may need it. |
 | The operator also comes for two lost disks, for a reboot without witnesses beside a lost disk, and for five states of a move that `Operator.Cause` lists. | Each is a stated limit or an open bug. Together they may come in under a sixth of the seeds. Only `SimulationTest` applies that bound, so a search must read the counts that it prints. |
 | One seed in 500, plus five, may wait for an address or a third home. | It is a bound on the two cases above, and waives no check. `SimulationTest` also bounds the calls of the operator. |

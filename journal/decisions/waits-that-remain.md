@@ -18,13 +18,12 @@ No promise names a rack's snapshots, but [the limits](../../docs/limits.md#disks
 
 ## Not forced
 
+[Three pairs of witnesses](three-pairs-of-witnesses.md) and [tentative votes](tentative-votes.md) have since ended four waits that this table had.
+
 | Wait | The cure | Why it is not built |
 | --- | --- | --- |
-| The same cut with three or more nodes a rack | Let any of four witnesses note a write. | All four must then answer to clear a node, so far more power cuts would stop shards. Today's window is the 1.5 s in which a dead witness is replaced. [Another cure](../bugs/replication/a-rack-cut-off-just-after-a-witness-died.md#with-three-or-more-nodes-a-rack) needs a new R18. |
-| A reboot while one home and one witness are dead, with three or more nodes a rack | Have more nodes note each write, so that fewer clear it. | It is the same trade the other way: more faults would stop saving. |
-| Two witnesses that died together are not replaced | Have enough other nodes witness the new list, and ask as many before clearing. | It is a second way to be cleared, which the model lacks. |
 | A suspended machine is not cleared, though its witnesses answer | Have them check its trail of writes, as after a reboot. | A running node keeps no trail in memory. We did not try it. |
-| A clone, or a write that crossed its cancellation, while a home is down | [Ballots in two rounds](../bugs/replication/clone-waits-for-the-third-home.md). The write's ledger is not enough: the dead home may have pledged the plan, and homes follow a pledge whatever a ledger says. | It changes every rule for a home that is copying, and a mistake saves words twice. |
+| A clone, or a write whose firm vote crossed its cancellation, while a home is down | [Ballots in two rounds](../bugs/replication/clone-waits-for-the-third-home.md). The write's ledger is not enough: the dead home may have pledged the plan, and homes follow a pledge whatever a ledger says. | It changes every rule for a home that is copying, and a mistake saves words twice. |
 | A lost disk after a newcomer was given up | [Placements that name every former home](../bugs/replication/a-disk-lost-during-a-move.md) | The model has no fifth node to check it with. |
 | A blackout while a node rejoins with an old copy, after which a fellow home stays down | Count cleared homes as its sources. | The model has no such node that reboots. [It is now rarer](../bugs/disks/a-returning-node-rejoined-too-soon.md). |
 | ZooKeeper with one host dead, one empty and one behind | Let the two elect, and forget what only the dead one had. No text is lost by that (R13). | It can give one number to rival placements, after which one lost disk stops a shard. Today only replacements wait. |

@@ -1,6 +1,6 @@
 # A rack that is cut off just after a witness died can stop a shard
 
-This is still open, and is a stated limit of promise 14. Nothing is lost, and the shard goes on when the rack or the witness is back.
+With three or more nodes a rack this is fixed, by [three pairs of witnesses](../../decisions/three-pairs-of-witnesses.md). With two it is a stated limit of promise 14. Nothing is lost, and the shard goes on when the rack or the witness is back.
 
 **Found by** the simulator's check that two racks answer without the third. Seeds 61001009, 91001672, 94002692 and 95020318 failed it in release 0.3.0, and 91000531, 91000859 and 91002183 before that.
 
@@ -8,7 +8,7 @@ This is still open, and is a stated limit of promise 14. Nothing is lost, and th
 
 **The cause.** One of a home's two witnesses is dead, and the other is cut off before the first has been replaced. So nobody notes that home's pledges.
 
-**Why it is not fixed.** With two nodes a rack, safety forces the wait. With more it does not, and we built no cure. Seed 94002692 showed it on nine nodes, with 0.9 s between the death and the cut.
+**Why it is not fixed everywhere.** With two nodes a rack, safety forces the wait. With more it does not. Seed 94002692 showed it on nine nodes, with 0.9 s between the death and the cut. `DeadWitnessTest` stages that on 9 and 30 nodes, and fails with one pair.
 
 **The test** is `WitnessesTest.twoRacksAnswerThoughAWitnessDiedJustBeforeTheThirdWasCutOff`, which is expected to fail. Without the death, the same scene gets its answer.
 It is staged, since any change to the protocol makes a seed another run.
@@ -51,7 +51,7 @@ One snapshot of one disk would then give old text, against promises 2 and 12. We
 
 ## With three or more nodes a rack
 
-The proof fails there, since rack C has another node, C3, that can note the write. These cures are by reasoning, and the model has checked neither.
+The proof fails there, since rack C has another node, C3, that can note the write. We first looked at these cures, and built none of them.
 
 | Rule | What it costs |
 | --- | --- |

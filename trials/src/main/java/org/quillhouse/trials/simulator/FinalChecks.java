@@ -129,17 +129,17 @@ final class FinalChecks {
     return !server.member.rack().equals(rack)
         && world.oracle.stories().stream()
             .anyMatch(story -> cluster.placementOf(story).hasHome(server.name()))
-        && hasPairOf(server, it -> it.isGone() || it.member.rack().equals(rack));
+        && lacksWitnessesWithout(server, it -> it.isGone() || it.member.rack().equals(rack));
   }
 
   /// Such a node needs all three homes, or the [Operator].
   private boolean hasOnlyDeadWitnesses(SimServer server) {
-    return hasPairOf(server, SimServer::isGone);
+    return lacksWitnessesWithout(server, SimServer::isGone);
   }
 
-  private boolean hasPairOf(SimServer server, Predicate<SimServer> both) {
-    return server.witnessPairs().stream()
-        .anyMatch(pair -> pair.stream().map(cluster::server).allMatch(both));
+  private boolean lacksWitnessesWithout(SimServer server, Predicate<SimServer> isOut) {
+    return server.witnessLists().stream()
+        .anyMatch(list -> list.isLostWithout(name -> isOut.test(cluster.server(name))));
   }
 
   private static boolean isSound(SimServer home, Placement placement) {

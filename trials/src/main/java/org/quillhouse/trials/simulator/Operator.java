@@ -142,15 +142,17 @@ final class Operator {
     var helped = new BitSet();
     var toStart = new LinkedHashSet<SimServer>();
     for (SimServer server : cluster.servers()) {
-      for (List<String> names : server.witnessPairs()) {
-        if (!names.stream().map(cluster::server).allMatch(SimServer::isGone)) {
+      for (WitnessList list : server.witnessLists()) {
+        if (!list.isLostWithout(this::isGone)) {
           continue;
         }
         for (int shard = 0; shard < cluster.shards.count(); shard++) {
           List<SimServer> involved = withFormerHome(placementOf(shard)).toList();
           if (involved.contains(server) && involved.stream().anyMatch(SimServer::isGone)) {
             helped.set(shard);
-            toStart.add(cluster.server(names.getFirst()));
+            list.pairs().stream()
+                .filter(pair -> pair.stream().allMatch(this::isGone))
+                .forEach(pair -> toStart.add(cluster.server(pair.getFirst())));
           }
         }
       }
@@ -165,6 +167,10 @@ final class Operator {
       world.time.runFor(REINSTALL_MICROS);
     }
     return helped;
+  }
+
+  private boolean isGone(String node) {
+    return cluster.server(node).isGone();
   }
 
   private String describe(SimServer server, Placement placement) {
@@ -240,11 +246,10 @@ final class Operator {
   }
 
   private boolean hasWitnesses(SimServer server) {
-    return WitnessList.of(server.witnesses()).pairs().stream()
-        .anyMatch(pair ->
-            pair.stream()
-                .map(cluster::server)
-                .allMatch(it -> views.containsKey(it) && it.facts().isWitnessOf(server.name())));
+    return WitnessList.of(server.witnesses())
+        .isClearedBy(name ->
+            views.containsKey(cluster.server(name))
+                && cluster.server(name).facts().isWitnessOf(server.name()));
   }
 
   /// For `cluster recover`.

@@ -74,7 +74,7 @@ final class ScriptedCluster {
   private final List<SimNetwork.Cut> cuts = new ArrayList<>();
   private int authors;
 
-  /// @param nodes 3, or 6 or 9 for spare nodes in each rack
+  /// @param nodes 3, or a multiple for spare nodes in each rack
   ScriptedCluster(int nodes, int seed) {
     this(nodes, seed, Rules.ALL);
   }

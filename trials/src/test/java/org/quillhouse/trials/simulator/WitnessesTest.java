@@ -370,21 +370,24 @@ class WitnessesTest {
   /// A snapshot of `a` from before the move would answer reads together with `c`.
   @Test
   void andSoDoesANewPlacementOfWhichTheReplacedHomeHasNotHeard() {
-    var nine = new ScriptedCluster(9, 1);
+    var twelve = new ScriptedCluster(12, 1);
     SimServer[] witnesses =
-        nine.a.witnesses().stream().map(nine.world.cluster::server).toArray(SimServer[]::new);
-    SimServer newcomer = nine.spareBeside(nine.c, witnesses);
-    nine.partition(List.of(nine.c));
-    List.of(witnesses).forEach(witness -> nine.cut(nine.a, witness));
-    nine.join(newcomer, nine.c);
-    assertThat(nine.awaitInSync(newcomer, 2_000)).isFalse();
-    nine.a.crash(false);
-    nine.a.start();
-    assertThat(nine.awaitInSync(newcomer, 3_000)).isFalse();
+        twelve.a.witnesses().stream()
+            .limit(4)
+            .map(twelve.world.cluster::server)
+            .toArray(SimServer[]::new);
+    SimServer newcomer = twelve.spareBeside(twelve.c, witnesses);
+    twelve.partition(List.of(twelve.c));
+    List.of(witnesses).forEach(witness -> twelve.cut(twelve.a, witness));
+    twelve.join(newcomer, twelve.c);
+    assertThat(twelve.awaitInSync(newcomer, 2_000)).isFalse();
+    twelve.a.crash(false);
+    twelve.a.start();
+    assertThat(twelve.awaitInSync(newcomer, 3_000)).isFalse();
 
-    nine.mend(nine.a, witnesses[0]);
+    twelve.mend(twelve.a, witnesses[0]);
 
-    assertThat(nine.awaitInSync(newcomer, 5_000)).isTrue();
+    assertThat(twelve.awaitInSync(newcomer, 5_000)).isTrue();
   }
 
   /// Neither the newcomer nor the witnesses have heard of the disk that ran in the place of `a`.
@@ -415,25 +418,28 @@ class WitnessesTest {
 
   @Test
   void aHomeThatLeftTwoMovesAgoDeletesItsCopyWithoutItsWitnessesOrTheLastToLeave() {
-    var nine = new ScriptedCluster(9, 1);
-    Author author = nine.offer(nine.c, "guilty");
-    nine.passUntil(() -> nine.isSaved(author));
+    var twelve = new ScriptedCluster(12, 1);
+    Author author = twelve.offer(twelve.c, "guilty");
+    twelve.passUntil(() -> twelve.isSaved(author));
     SimServer[] witnesses =
-        nine.c.witnesses().stream().map(nine.world.cluster::server).toArray(SimServer[]::new);
-    nine.partition(List.of(nine.c));
-    for (SimServer leaving : List.of(nine.c, nine.b)) {
-      SimServer newcomer = nine.spareBeside(leaving, witnesses);
-      nine.world.cluster.assign(ScriptedWorld.SHARDS.of(STORY), newcomer.member);
-      nine.join(newcomer, leaving);
-      assertThat(nine.awaitInSync(newcomer, 5_000)).isTrue();
+        twelve.c.witnesses().stream()
+            .limit(4)
+            .map(twelve.world.cluster::server)
+            .toArray(SimServer[]::new);
+    twelve.partition(List.of(twelve.c));
+    for (SimServer leaving : List.of(twelve.c, twelve.b)) {
+      SimServer newcomer = twelve.spareBeside(leaving, witnesses);
+      twelve.world.cluster.assign(ScriptedWorld.SHARDS.of(STORY), newcomer.member);
+      twelve.join(newcomer, leaving);
+      assertThat(twelve.awaitInSync(newcomer, 5_000)).isTrue();
     }
 
-    nine.b.crash(true);
+    twelve.b.crash(true);
     List.of(witnesses).forEach(witness -> witness.crash(true));
-    nine.partition();
-    nine.pass(5_000);
+    twelve.partition();
+    twelve.pass(5_000);
 
-    assertThat(nine.isOnDisk(nine.c, author)).isFalse();
+    assertThat(twelve.isOnDisk(twelve.c, author)).isFalse();
   }
 
   /// An isolated node takes few edits, so each of these writes is another shard's placement.

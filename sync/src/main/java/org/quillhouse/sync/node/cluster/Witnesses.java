@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -24,10 +23,10 @@ import org.quillhouse.sync.protocol.DiskProgress;
 /// relies on its pledges. After a reboot they can therefore show that it has lost none, which
 /// otherwise only both other homes can. [PeerMemory] is the witness's side. For the node's thread.
 ///
-/// A write is *witnessed* once one node of each pair, or all the fellow homes that it concerns,
-/// have noted it. A node is *cleared* once both of a pair have seen its disk and found nothing
-/// missing. It then catches up with one fellow home, and so has met somebody who noted each
-/// witnessed write.
+/// A write is *witnessed* once enough pairs of its [WitnessList], or all the fellow homes that it
+/// concerns, have noted it. A node is *cleared* once enough whole pairs have seen its disk and
+/// found nothing missing. It then catches up with one fellow home, and so has met somebody who
+/// noted each witnessed write.
 ///
 /// The list of witnesses is on this disk, so a snapshot has an old one. A new list therefore counts
 /// alone only when the old list has witnessed it. With an empty list nothing waits, and the node is
@@ -42,7 +41,7 @@ public final class Witnesses {
   /// If none will do, its pair is dropped after this.
   private static final int GIVE_UP_MILLIS = 5_000;
 
-  /// After this, the next tick asks the fellow homes too.
+  /// After this, the next tick asks the third pair and the fellow homes too.
   private static final int LATE_MILLIS = 50;
 
   private static final int REVIEW_MILLIS = 500;
@@ -119,10 +118,14 @@ public final class Witnesses {
         : WitnessStatus.PENDING;
   }
 
-  /// A pair of which neither answers, or else nobody. The list cannot change then, so each of this
-  /// node's pledges needs both fellow homes.
+  /// A pair of which neither answers, if a write needs it, or else nobody. The list cannot change
+  /// then, so each of this node's pledges needs both fellow homes.
   public List<String> lost() {
-    return lists.stream().flatMap(this::lostPairs).findFirst().orElse(List.of());
+    return lists.stream()
+        .filter(this::isLost)
+        .flatMap(list -> list.pairs().stream().filter(this::isSilent))
+        .findFirst()
+        .orElse(List.of());
   }
 
   /// Whether this disk is known to have every write that has been witnessed.
@@ -163,7 +166,7 @@ public final class Witnesses {
     Notes theirs = notesOf(node);
     theirs.noted = answer.progress();
     theirs.hasWholeRecord = answer.hasWholeRecord();
-    if (!haveCleared() && present().pairs().stream().anyMatch(this::clears)) {
+    if (!haveCleared() && present().isClearedBy(this::vouches)) {
       clearedIncarnation = commit.incarnation();
       clearedAtMillis = context.clock().nowMillis();
     }
@@ -210,17 +213,25 @@ public final class Witnesses {
     if (!isOn || lists.size() > 1 || !isVerified()) {
       return;
     }
-    if (hasLostPair(present())) {
+    if (isLost(present())) {
       // No change could count. If the switches have lost power first, this list will soon be
       // needed.
       return;
     }
-    List<List<String>> sets = setsOfFellows();
-    WitnessList prompt = choiceGivingUpAfter(REPLACE_MILLIS).extend(WitnessList.EMPTY, sets);
-    WitnessList best = choiceGivingUpAfter(GIVE_UP_MILLIS).extend(prompt, sets);
-    if (!best.equals(present()) && !hasLostPair(best)) {
+    WitnessList best = choose(setsOfFellows());
+    if (!best.equals(present()) && !isLost(best)) {
       change(best);
     }
+  }
+
+  private WitnessList choose(List<List<String>> sets) {
+    WitnessChoice prompt = choiceGivingUpAfter(REPLACE_MILLIS);
+    WitnessChoice patient = choiceGivingUpAfter(GIVE_UP_MILLIS);
+    WitnessList answering =
+        prompt.majority(sets).orElseGet(() -> prompt.extend(WitnessList.EMPTY, sets));
+    return answering.isEmpty() && present().goesByMajority()
+        ? patient.majority(sets).orElseGet(() -> patient.extend(answering, sets))
+        : patient.extend(answering, sets);
   }
 
   private WitnessChoice choiceGivingUpAfter(int silentMillis) {
@@ -311,7 +322,7 @@ public final class Witnesses {
   }
 
   private boolean isWitnessedBy(WitnessList list, DiskProgress progress) {
-    return list.pairs().stream().allMatch(pair -> isNotedBy(pair, progress));
+    return !list.couldClear(pair -> !isNotedBy(pair, progress));
   }
 
   private boolean isNotedBy(List<String> pair, DiskProgress progress) {
@@ -324,23 +335,21 @@ public final class Witnesses {
   }
 
   private long countReadyOutside(List<String> fellows) {
-    return present().outside(fellows).stream()
-        .mapToLong(pair -> pair.stream().filter(this::vouches).count())
-        .max()
-        .orElse(0);
+    return present().goesByMajority()
+        ? present().pairs().stream().mapToLong(this::countVouching).min().orElse(0)
+        : present().outside(fellows).stream().mapToLong(this::countVouching).max().orElse(0);
   }
 
-  private boolean clears(List<String> pair) {
-    return pair.stream().allMatch(this::vouches);
+  private long countVouching(List<String> pair) {
+    return pair.stream().filter(this::vouches).count();
   }
 
-  private boolean hasLostPair(WitnessList list) {
-    return lostPairs(list).findAny().isPresent();
+  private boolean isLost(WitnessList list) {
+    return list.couldClear(this::isSilent);
   }
 
-  private Stream<List<String>> lostPairs(WitnessList list) {
-    return list.pairs().stream()
-        .filter(pair -> canClear(pair) && pair.stream().noneMatch(this::isAnswering));
+  private boolean isSilent(List<String> pair) {
+    return canClear(pair) && pair.stream().noneMatch(this::isAnswering);
   }
 
   private boolean isAnswering(String node) {
@@ -358,8 +367,12 @@ public final class Witnesses {
   }
 
   private void ask(List<String> fellows) {
-    lists.forEach(list -> list.names().forEach(this::sendNoteIfBehind));
-    if (waitedMillis(fellows) >= LATE_MILLIS || !lost().isEmpty()) {
+    boolean isLate = waitedMillis(fellows) >= LATE_MILLIS;
+    for (WitnessList list : lists) {
+      boolean needsAll = isLate || list.pairs().stream().anyMatch(this::isSilent);
+      (needsAll ? list.names() : list.firstToAsk()).forEach(this::sendNoteIfBehind);
+    }
+    if (isLate || !lost().isEmpty()) {
       fellows.forEach(this::sendNoteIfBehind);
     }
   }

@@ -134,11 +134,9 @@ public final class SimServer {
     return lists.isEmpty() ? List.of() : lists.getLast();
   }
 
-  /// Every pair that its writes wait for, which includes those that have yet to witness a change.
-  public List<List<String>> witnessPairs() {
-    return facts().witnessLists().stream()
-        .flatMap(it -> WitnessList.of(it).pairs().stream())
-        .toList();
+  /// Every list that its writes wait for, which includes those that have yet to witness a change.
+  public List<WitnessList> witnessLists() {
+    return facts().witnessLists().stream().map(WitnessList::of).toList();
   }
 
   /// The node, if it is ready and not paused.
