@@ -129,6 +129,12 @@ public final class FeedAfterRebuilds {
     return current;
   }
 
+  /// Throws a 503 until the repair has ended. That would take an offer to refuse new words for one
+  /// from before the loss, and their story's kills would wait for it.
+  void checkRepaired() {
+    rebuilds.checkRepairedAfter(rebuilds.latest());
+  }
+
   /// Whether a returned disk may have brought sign-offs that a page of this feed has passed over.
   boolean mayLackSome(Current feed) {
     return rebuilds.latest() > feed.rebuild();

@@ -164,6 +164,7 @@ public final class SignOffRoutes implements Feature {
     SignOffRequest signOffRequest = SignOffRequest.parse(request.body());
     if (signOffRequest.kind().hasWords()) {
       request.require(UserAction.SIGN_OFF);
+      feeds.checkRepaired();
       return signingWords.serve(request, () -> sign(signOffRequest, request));
     }
     return holdsAndKills.serve(request, () -> urgency.during(() -> sign(signOffRequest, request)));

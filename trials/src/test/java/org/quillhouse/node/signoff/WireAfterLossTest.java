@@ -32,7 +32,9 @@ import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.node.signoff.item.WireEntry;
 import org.quillhouse.node.signoff.item.WireItem;
+import org.quillhouse.sync.ledger.Ledger;
 import org.quillhouse.text.edit.Edit;
 
 /// The wire after a restore, a rebuild, and the return of a disk that was given up.
@@ -61,6 +63,20 @@ class WireAfterLossTest {
     assertThat(wire.node().statusOf(wire.next(UPDATE, first))).isEqualTo(422);
     SignOffSummary again = wire.sign(wire.next(RELEASE, first));
     assertThat(customer.idsAt(EMBARGO)).containsExactly(again.id());
+  }
+
+  @Test
+  void aRefusalThatWasOnlyOfferedDoesNotReplaceTheSignOffThatOutbidIt() {
+    FakeWire.Ask toll = wire.release("toll");
+    var refusal = WireEntry.Refused.of(toll.id(), "eve", new HttpProblem(422, "Not saved."));
+    SignOffSummary told = wire.sign(toll);
+    wire.rebuildFrom(Map.of(), SignOffs.PREFIX);
+    String offer = new Ledger(List.of()).statementsToAdd(refusal.encode(), 7).getFirst();
+    wire.node().enterAll(SignOffs.storedAs("toll"), List.of(offer));
+
+    wire.repair();
+
+    assertThat(wire.sign(toll).id()).isEqualTo(told.id());
   }
 
   @Test

@@ -33,9 +33,9 @@ import org.slf4j.LoggerFactory;
 ///
 /// 1. Each volume that has a later one is filled, since readers and writers stop at the first that
 ///    is not full.
-/// 2. Each ledger drops an offer from before the loss to let words out, and gets back the verdicts
-///    that the log has copies of, and then decides on the log's other requests, as [WireRules] says
-///    of those whose verdicts may be lost.
+/// 2. Each ledger drops any verdict that was only offered before the loss, and gets back the
+///    verdicts that the log has copies of, and then decides on the log's other requests, as
+///    [WireRules] says of those whose verdicts may be lost.
 /// 3. Each sign-off that the log or the schedule lacks is filed again.
 /// 4. Words that have waited since before a loss are kept in, and a hold or a kill that has met
 ///    another branch of its item is repeated.
@@ -112,10 +112,11 @@ public final class FeedRepair {
   /// Whether this is a ledger to which nobody but a repair may append.
   public static boolean hasOfferToVoid(String story, List<Edit.SignOff> edits, Rebuilds.Loss loss) {
     return story.startsWith(SignOffs.PREFIX)
+        && loss.rebuild() != Rebuilds.NONE
         && new Ledger(edits.stream().map(Edit.SignOff::statement).toList())
             .undecided()
             .filter(it ->
-                WireRules.letsOlderWordsOut(WireEntry.parse(it), SignOffs.in(story, edits), loss))
+                WireRules.mayBeOlderThan(loss, WireEntry.parse(it), SignOffs.in(story, edits)))
             .isPresent();
   }
 

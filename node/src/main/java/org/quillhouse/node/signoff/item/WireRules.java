@@ -136,15 +136,16 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
         .map(it -> new Ended(it.id(), it.origin().id(), Fate.OUT));
   }
 
-  /// Whether it can send out words from before `loss`. These rules offer no such entry after that.
-  public static boolean letsOlderWordsOut(WireEntry offer, SignOffs signOffs, Rebuilds.Loss loss) {
-    Optional<SignOffRecord> words =
-        switch (offer) {
-          case Taken it -> Optional.of(it.signOff()).filter(_ -> it.kind().hasWords());
-          case Ended it -> signOffs.find(it.id()).filter(_ -> it.fate() == Fate.OUT);
-          case Refused _, WireEntry.Gap _ -> Optional.empty();
-        };
-    return words.filter(it -> it.rebuild() < loss.rebuild()).isPresent();
+  /// Whether this may have been offered before `loss`, which may then have taken what outbid it. A
+  /// gap is always true, and a refusal has no date.
+  public static boolean mayBeOlderThan(Rebuilds.Loss loss, WireEntry offer, SignOffs signOffs) {
+    return switch (offer) {
+      case Taken it -> it.signOff().rebuild() < loss.rebuild();
+      case Ended it ->
+          signOffs.find(it.id()).filter(words -> words.rebuild() >= loss.rebuild()).isEmpty();
+      case Refused _ -> true;
+      case WireEntry.Gap _ -> false;
+    };
   }
 
   /// For a verdict that was reached outside these rules: a refusal, or a copy of one that was lost.
