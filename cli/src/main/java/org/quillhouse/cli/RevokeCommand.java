@@ -36,9 +36,7 @@ final class RevokeCommand implements Runnable {
     }
     // The name is revoked even if it is in doubt: in an emergency that must not wait for an answer.
     Outcome outcome = revoke(dir.folder());
-    if (outcome.endsPushes() || new CustomerNotes(dir.folder().path()).hasRecordOf(user)) {
-      note(outcome);
-    }
+    note(outcome);
     doubtIfUnknown(dir.folder());
     System.out.println("Tokens issued to " + user + " up to " + outcome.revokedAt() + " are void.");
     if (outcome.endsPushes()) {
@@ -50,12 +48,14 @@ final class RevokeCommand implements Runnable {
     }
   }
 
-  /// A restore or a rebuild that loses the revocation would resume a customer's pushes.
+  /// A restore or a rebuild that loses the revocation would resume a customer's pushes, or bring
+  /// back a token that it keeps. Any user may be a customer that polls.
   private void note(Outcome outcome) {
     long second = Instant.parse(outcome.revokedAt()).getEpochSecond();
     try {
-      new CustomerNotes(dir.folder().path())
-          .save(new CustomerNotes.Revoked(Instant.now(), user, second));
+      var notes = new CustomerNotes(dir.folder().path());
+      boolean isCustomer = outcome.endsPushes() || notes.hasRecordOf(user);
+      notes.save(new CustomerNotes.Revoked(Instant.now(), user, second, isCustomer));
     } catch (IOException e) {
       System.err.println("It is revoked, but no restore of an earlier backup will repeat it: " + e);
     }

@@ -51,7 +51,7 @@ public record ArchivingRecords(BackupOrigin cluster) {
   }
 
   /// Each purged story, with the first of its line.
-  SortedMap<String, String> purges() throws IOException {
+  public SortedMap<String, String> purges() throws IOException {
     var origins = new TreeMap<String, String>();
     for (Path file : filesEndingIn(PURGED)) {
       String name = file.getFileName().toString();
@@ -115,7 +115,17 @@ public record ArchivingRecords(BackupOrigin cluster) {
     }
   }
 
-  List<Succession> orders() throws IOException {
+  /// The edits with which `archive` began this successor, or none if they are not recorded.
+  public List<Edit> editsOf(String successor) throws IOException {
+    Path record = folder().resolve(successor + SUFFIX);
+    var edits = new ArrayList<Edit>();
+    if (Files.exists(record)) {
+      BackupFile.read(record, _ -> {}, it -> it.edits().forEach(edits::add));
+    }
+    return edits;
+  }
+
+  public List<Succession> orders() throws IOException {
     var orders = new ArrayList<Succession>();
     for (Path record : files()) {
       BackupFile.read(record, orders::add, _ -> {});

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.quillhouse.cli.archive.RecordedArchivings;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.cli.confirm.ConfirmCommand;
@@ -36,6 +37,9 @@ import picocli.CommandLine.Spec;
           + " So must any node that a shard may have left, since that may have the only copy of an edit."
     })
 final class RecoverCommand implements Callable<Integer> {
+  private static final String WHAT_TO_REPEAT =
+      "any revocation or archiving, and any purge, that only the lost disks may have had, unless it was run from this folder.";
+
   @Spec CommandSpec spec;
 
   @Mixin FolderOption dir;
@@ -131,12 +135,15 @@ final class RecoverCommand implements Callable<Integer> {
         progress.say(
             "Every shard has lost two disks, and revocations may be lost with them. So every token is now void. Give each wire customer that polls a new one at once, since it hears of no kill until then. Issue new ones to scripts, and have people sign in again.");
       }
+      if (!lost.isEmpty()) {
+        new RecordedArchivings(dir.folder()).repeatOrders();
+      }
       rebuildUnlessStopped(lost, nodes, progress);
       if (!lost.isEmpty()) {
         spec.commandLine().getOut().println("Rebuilt " + Plurals.shards(lost.size()) + ".");
+        seeToLostSuccessors(lost, nodes, progress);
         awaitWire(nodes, progress);
-        nameLostSuccessors(lost, nodes, progress);
-        progress.say("Repeat any revocation or archiving that only the lost disks may have had.");
+        progress.say("Repeat " + WHAT_TO_REPEAT);
         progress.say(ConfirmCommand.adviceFor(dir.folder()));
       }
       if (lost.size() < stranded.size()) {
@@ -152,15 +159,18 @@ final class RecoverCommand implements Callable<Integer> {
   }
 
   /// Every node hears that a story is archived, but only its homes have the new one's text.
-  private static void nameLostSuccessors(
-      List<Placement> rebuilt, RunningNodes nodes, ProgressPrinter progress) {
+  private void seeToLostSuccessors(
+      List<Placement> rebuilt, RunningNodes nodes, ProgressPrinter progress)
+      throws InterruptedException {
     ClusterSnapshot snapshot = nodes.snapshot();
     String node = snapshot.reports().keySet().iterator().next();
     List<Integer> shards = rebuilt.stream().map(Placement::shard).toList();
     for (Succession lost : nodes.lostSuccessors(node, snapshot.shards(), shards)) {
       progress.say(
-          "%s is gone. Repeat `quillhouse archive %s`, with the options that it had."
-              .formatted(lost.successor(), lost.story()));
+          new RecordedArchivings(dir.folder()).tryToRewrite(lost.successor())
+              ? "%s was gone, and has its first text again.".formatted(lost.successor())
+              : "%s is gone. Repeat `quillhouse archive %s`, with the options that it had."
+                  .formatted(lost.successor(), lost.story()));
     }
   }
 
@@ -243,7 +253,8 @@ final class RecoverCommand implements Callable<Integer> {
     PrintWriter err = spec.commandLine().getErr();
     err.println("Stopped. Shards that are rebuilt stay so, and the others wait.");
     err.println(
-        "More may be rebuilt than was last shown; see `status`. If any is, repeat any revocation or archiving that only the lost disks may have had.");
+        "More may be rebuilt than was last shown; see `status`. If any is, repeat "
+            + WHAT_TO_REPEAT);
     err.println(ConfirmCommand.adviceFor(dir.folder()));
     if (!unconfirmed.isEmpty()) {
       err.println(

@@ -24,15 +24,16 @@ import org.quillhouse.node.signoff.item.SignedText;
 import tools.jackson.core.JacksonException;
 
 /// The folder `customers` in an operator's folder, by which `customer set` outlives its cluster. It
-/// has each customer's record as that command last left it, and the last revocation that ended its
-/// pushes.
+/// has each customer's record as that command last left it, and each user's last revocation.
 public record CustomerNotes(Path clusterFolder) {
   private static final String SUFFIX = ".json";
   private static final String REVOKED_SUFFIX = ".revoked";
 
   /// @param at by the operator's clock, as a record's note is
   /// @param epochSeconds as the cluster ordered it
-  public record Revoked(Instant at, String name, long epochSeconds) {}
+  /// @param isCustomer whether the command knew that the user has a record
+  public record Revoked(Instant at, String name, long epochSeconds, boolean isCustomer)
+      implements Json.OfAnyRelease {}
 
   /// @param issuedAt as in a [PushRevocation]. Notes from before 0.5.0 lack it.
   private record Note(Instant at, Customer customer, long issuedAt) implements Json.OfAnyRelease {
@@ -95,7 +96,7 @@ public record CustomerNotes(Path clusterFolder) {
   public List<String> revokedLaterThanIn(Instant time, List<Path> others) throws IOException {
     Map<String, PushRevocation> known = revocationsIn(others);
     return revokedIn(List.of(clusterFolder)).stream()
-        .filter(it -> !it.at.isBefore(time))
+        .filter(it -> it.isCustomer && !it.at.isBefore(time))
         .filter(
             it -> it.epochSeconds > known.getOrDefault(it.name, PushRevocation.NONE).revokedAt())
         .map(Revoked::name)

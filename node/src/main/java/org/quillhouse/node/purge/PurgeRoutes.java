@@ -1,15 +1,19 @@
 package org.quillhouse.node.purge;
 
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.access.AuditEntry;
 import org.quillhouse.node.access.AuditRoutes;
 import org.quillhouse.node.archive.ArchivedStories;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.archive.ArchivingSnapshot;
 import org.quillhouse.node.archive.Purges;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.Feature;
@@ -17,11 +21,14 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.AdminWriteQuorum;
 import org.quillhouse.node.signoff.SignOffRoutes;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.access.UserAction;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
 
 /// What `quillhouse purge` and the follower ask of a node.
 ///
@@ -50,9 +57,21 @@ public record PurgeRoutes(
   /// Takes an [AuditPage] of a story that is about to be purged.
   public static final String AUDIT = PATH + "/audit";
 
+  /// Takes [Recorded] orders, and gives them again.
+  public static final String REPEAT = PATH + "/repeat";
+
   private static final int MOST_NAMED = 10;
 
+  /// A [Succession] is written with members that follow from the others.
+  private static final JsonMapper AS_LISTED =
+      Json.MAPPER.rebuild().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+
   public record Subject(String story) {}
+
+  /// Orders from an operator's folder, which a rebuild may be about to lose.
+  ///
+  /// @param purges each story, with the first of its line
+  public record Recorded(List<Succession> archivings, Map<String, String> purges) {}
 
   /// @param audit some of the lines of the story's audit that come from its edits
   public record AuditPage(String story, List<AuditEntry> audit) {}
@@ -69,6 +88,7 @@ public record PurgeRoutes(
   public List<Route> routes() {
     return List.of(
         Route.post(PATH, UserAction.ADMINISTER, this::purge),
+        Route.post(REPEAT, UserAction.ADMINISTER, this::repeat),
         Route.post(AUDIT, UserAction.ADMINISTER, this::keepAudit),
         Route.query(PLAN, UserAction.ADMINISTER, it -> ApiResponse.json(planFor(subjectOf(it)))),
         Route.query(
@@ -85,6 +105,38 @@ public record PurgeRoutes(
     }
     quorum.spreadInReach(Purges.order(story, plan.origin()));
     return ApiResponse.json(plan);
+  }
+
+  /// It reads no story, since their shards may be waiting for that rebuild.
+  private ApiResponse repeat(ApiRequest request) throws InterruptedException, CoreBusyException {
+    Recorded recorded = request.json(AS_LISTED, Recorded.class);
+    if (recorded.purges() == null
+        || recorded.archivings() == null
+        || !recorded.archivings().stream().allMatch(this::isPast)) {
+      throw HttpProblem.badRequest("This needs purges, and whole archivings that are past.");
+    }
+    var orders = new HashMap<String, GossipMap.Entry>();
+    for (Succession archiving : recorded.archivings()) {
+      archiving.asOrder().forEach((key, entry) -> orders.merge(key, entry, GossipMap::later));
+    }
+    recorded
+        .purges()
+        .forEach((story, origin) -> orders.putAll(Purges.order(checked(story), checked(origin))));
+    quorum.spreadInReach(orders);
+    return ApiResponse.json(Map.of());
+  }
+
+  private boolean isPast(@Nullable Succession it) {
+    return it != null
+        && Stream.of(
+                it.story(),
+                it.successor(),
+                it.origin(),
+                "".equals(it.replaces()) ? it.story() : it.replaces())
+            .allMatch(id -> id != null && Names.isValid(id))
+        && !it.story().equals(it.successor())
+        && it.epochSeconds() >= 0
+        && it.epochSeconds() <= clock.instant().getEpochSecond() + 1;
   }
 
   private ApiResponse keepAudit(ApiRequest request) throws InterruptedException, CoreBusyException {

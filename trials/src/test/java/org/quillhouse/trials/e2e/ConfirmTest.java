@@ -163,6 +163,26 @@ final class ConfirmTest {
   }
 
   @Test
+  void aRestoreThatKeepsTokensRepeatsTheRevocationOfACustomerThatThisFolderNeverSet() {
+    Path backup = dir.resolve("desk.backup");
+    try (var old = small().start();
+        var fresh = small().init()) {
+      String revoked = old.token("post", "wire");
+      String kept = old.token("times", "wire");
+      ApiUser.command(old, "backup", backup.toString());
+      ApiUser.command(old, "revoke", "post");
+      old.kill(old.nodes());
+
+      fresh.restore(backup, "--keep-customers-tokens").orThrow();
+      fresh.nodes().forEach(fresh::start);
+      fresh.awaitReady();
+
+      assertThat(new ApiUser(fresh, fresh.node("n1"), kept).status("/wire")).isEqualTo(200);
+      assertThat(new ApiUser(fresh, fresh.node("n1"), revoked).status("/wire")).isEqualTo(401);
+    }
+  }
+
+  @Test
   void onlyWhatWasShownIsPutInForceAndDroppingAllFiltersNeedsAll() {
     Path backup = dir.resolve("desk.backup");
     try (var fresh = small().init()) {

@@ -139,6 +139,7 @@ class OpenApiTest {
         403);
     call("post /api/purge/progress", Map.of("story", "verdict"), 200);
     call("post /api/purge/followed", Map.of("story", "verdict"), 409);
+    call("post /api/purge/repeat", Map.of("archivings", List.of(), "purges", Map.of()), 200);
     call("post /api/backup/lag", Map.of("expected", false), 200);
     call("post /api/cluster/void-tokens", Map.of("all", false), 400);
     var lists = Map.of("tags", Map.of("verdict", ""), "ignoredUsers", List.of());

@@ -130,6 +130,35 @@ class RepeatedArchiveTest {
   }
 
   @Test
+  void recoverRepeatsTheArchivingsAndThePurgeThatTheLastDiskMissed() {
+    try (var cluster = small().start()) {
+      Node survivor = cluster.node("n3");
+      var eve = new ApiUser(cluster, cluster.node("n1"), cluster.token("eve", "editor"));
+      for (String story : List.of("trial", "budget")) {
+        eve.json("PUT", "/stories/" + story + "/text", "Jane Doe spoke.");
+        eventually(() -> assertThat(cluster.localText(survivor, story).status()).isEqualTo(200));
+      }
+      cluster.kill(survivor);
+      eve.replace("PUT", "/stories/trial/text", "A witness spoke.");
+      String trial = run(cluster, "archive trial").orThrow().strip();
+      String budget = run(cluster, "archive budget").orThrow().strip();
+      assertThat(run(cluster, "purge trial --yes").stderr()).contains("the purge is in force");
+      List<Node> lost = cluster.nodes().subList(0, 2);
+      cluster.kill(lost);
+      lost.forEach(cluster::wipe);
+      cluster.nodes().forEach(cluster::start);
+      cluster.nodes().forEach(cluster::awaitReady);
+
+      eventually(() -> run(cluster, "cluster recover --keep-tokens").orThrow());
+
+      assertThat(LaptopUsers.firstAnswer(cluster, survivor, "trial").status()).isEqualTo(410);
+      assertThat(eve.status("/stories/budget/text")).isNotIn(200, 503);
+      assertThat(textOf(cluster, trial)).isEqualTo("A witness spoke.");
+      assertThat(textOf(cluster, budget)).isEqualTo("Jane Doe spoke.");
+    }
+  }
+
+  @Test
   void recoverNamesAnArchivedStoryWhoseSuccessorIsGone() {
     try (var cluster = small().start();
         var admin = new AdminClient(new ClusterFolder(cluster.dir()))) {
