@@ -172,6 +172,18 @@ public final class ByteReader {
     return length <= asciiEnd - at;
   }
 
+  /// How many characters the next `length` bytes hold if they are UTF-8, or 0 if fewer are left.
+  int charactersIn(int length) {
+    if (isAsciiFor(length)) {
+      return length;
+    }
+    int characters = 0;
+    for (int i = at; length <= end - at && i < at + length; i++) {
+      characters += (bytes[i] & 0xC0) == 0x80 ? 0 : 1;
+    }
+    return characters;
+  }
+
   /// The next `length` bytes, not copied.
   ByteBuffer readView(int length) {
     return ByteBuffer.wrap(bytes, skip(length), length);

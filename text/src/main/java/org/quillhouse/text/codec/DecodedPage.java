@@ -17,8 +17,9 @@ import org.quillhouse.text.edit.Side;
 /// A standalone batch, read into rows of numbers. That is half of the work of loading it, and needs
 /// no history, so any thread may do it ahead of time. Then it is for one thread.
 ///
-/// Nearly all of a typed story's edits are *plain*: ASCII text beside a character, or a delete. No
-/// object is made for those. Authors are named by their place in the batch's table.
+/// Nearly all of a typed story's edits are *plain*: text beside a character, or a delete. No object
+/// is made for those, but for a text that is not ASCII. Authors are named by their place in the
+/// batch's table.
 ///
 /// A malformed batch has the rows before the fault, and [#checkEnd] throws.
 public final class DecodedPage {
@@ -35,7 +36,8 @@ public final class DecodedPage {
   private static final int TARGET_STEP = 5;
   private static final int STAMP = 6;
 
-  /// Where its text is, or for a row that is not plain, its place in `others`.
+  /// Where its ASCII text is, or the complement of its place in `wideTexts`. For a row that is not
+  /// plain, it is its place in `others`.
   private static final int CONTENT = 7;
 
   private static final int STRIDE = 8;
@@ -56,6 +58,7 @@ public final class DecodedPage {
   private final byte[] batch;
 
   private final List<Edit> others = new ArrayList<>(0);
+  private final List<String> wideTexts = new ArrayList<>(0);
   private final List<Author> authors = new ArrayList<>();
   private final Integer[] writerPlaces;
   private final Author[] writers;
@@ -67,6 +70,11 @@ public final class DecodedPage {
 
   /// By place in the table, how far the rows take each author.
   private int[] ends = NONE;
+
+  /// By the same place, where each author's last transaction ends, and what its rows weigh.
+  private int[] transactionEnds = NONE;
+
+  private int[] weights = NONE;
 
   private @Nullable MalformedException fault;
 
@@ -120,6 +128,21 @@ public final class DecodedPage {
     return ends[writerPlaces[index]];
   }
 
+  /// The sum of [Edit#weight] over the rows of one of the [#writers].
+  public int weightOfWriter(int index) {
+    return weights[writerPlaces[index]];
+  }
+
+  /// Whether every transaction that begins here ends here.
+  public boolean finishesItsTransactions() {
+    return Arrays.stream(writerPlaces).allMatch(place -> transactionEnds[place] <= ends[place]);
+  }
+
+  /// The rows that are not plain, in their order.
+  public List<Edit> others() {
+    return Collections.unmodifiableList(others);
+  }
+
   public int kind(int row) {
     return rows[row * STRIDE + KIND];
   }
@@ -150,13 +173,18 @@ public final class DecodedPage {
     return rows[row * STRIDE + TARGET_STEP];
   }
 
-  /// The array in which every plain insert's text is.
+  /// The array in which every plain insert's text is, but for a [#wideText].
   public byte[] text() {
     return text;
   }
 
   public int textOffset(int row) {
     return rows[row * STRIDE + CONTENT];
+  }
+
+  /// A plain insert's text, or null if that is ASCII.
+  public @Nullable String wideText(int row) {
+    return textOffset(row) < 0 ? wideTexts.get(~textOffset(row)) : null;
   }
 
   /// What the next methods take, or [#UNSTAMPED].
@@ -199,7 +227,8 @@ public final class DecodedPage {
           by, number(row), stamp, target, kind(row) == EditHeader.DELETE_BACKWARD);
     }
     Side side = kind(row) == EditHeader.LEFT_OF ? Side.LEFT : Side.RIGHT;
-    String typed = ByteReader.asciiAt(text, textOffset(row), length(row));
+    String wide = wideText(row);
+    String typed = wide != null ? wide : ByteReader.asciiAt(text, textOffset(row), length(row));
     return new Edit.Insert(by, number(row), stamp, new Id(owner, to - 1), side, typed);
   }
 
@@ -227,22 +256,27 @@ public final class DecodedPage {
     }
     int at = size * STRIDE;
     int weight;
-    int length;
-    if (isPlain(in)) {
-      boolean deletes = isDelete(in);
-      length = in.size();
+    int transactionSteps;
+    int length = lengthIfPlain(in);
+    if (length > 0) {
       rows[at + KIND] = in.kind();
       rows[at + TARGET_AUTHOR] = in.targetAuthor();
       rows[at + TARGET_STEP] = in.targetStep();
-      rows[at + STAMP] = in.stamped() ? keepStamp(in) : UNSTAMPED;
-      rows[at + CONTENT] = in.passPlain(deletes ? 0 : length);
-      weight =
-          Edit.BASE_WEIGHT
-              + (in.stamped() ? CausalStamp.weigh(in.sawCount()) : 0)
-              + (deletes ? Edit.DELETE_WEIGHT : length);
+      rows[at + STAMP] = in.stamped() ? keepStamp(in, length) : UNSTAMPED;
+      transactionSteps = in.stamped() ? in.transactionSteps(length) : 0;
+      weight = Edit.BASE_WEIGHT + (in.stamped() ? CausalStamp.weigh(in.sawCount()) : 0);
+      if (isDelete(in) || in.hasAsciiText()) {
+        rows[at + CONTENT] = in.passPlain(isDelete(in) ? 0 : length);
+        weight += isDelete(in) ? Edit.DELETE_WEIGHT : length;
+      } else {
+        rows[at + CONTENT] = ~wideTexts.size();
+        wideTexts.add(in.passWide(length));
+        weight += wideTexts.getLast().length();
+      }
     } else {
       Edit edit = in.edit();
       length = edit.length();
+      transactionSteps = edit.transactionSteps();
       rows[at + KIND] = OTHER;
       rows[at + CONTENT] = others.size();
       others.add(edit);
@@ -251,10 +285,7 @@ public final class DecodedPage {
     rows[at + AUTHOR] = in.author();
     rows[at + NUMBER] = in.number();
     rows[at + SIZE] = length;
-    if (in.author() >= ends.length) {
-      ends = Arrays.copyOf(ends, 2 * in.author() + 2);
-    }
-    ends[in.author()] = Math.max(ends[in.author()], in.number() + length);
+    count(in.author(), in.number() + length, in.number() + transactionSteps, weight);
     while (authors.size() < in.table().size()) {
       authors.add(in.table().get(authors.size()));
     }
@@ -262,26 +293,40 @@ public final class DecodedPage {
     return weight;
   }
 
-  /// If so, [EditReader#edit] would have refused nothing.
-  private static boolean isPlain(EditReader in) {
-    if (in.kind() == EditHeader.AT_ROOT || in.kind() >= EditHeader.FIELD) {
-      return false;
+  private void count(int place, int end, int transactionEnd, int weight) {
+    if (place >= ends.length) {
+      ends = Arrays.copyOf(ends, 2 * place + 2);
+      transactionEnds = Arrays.copyOf(transactionEnds, ends.length);
+      weights = Arrays.copyOf(weights, ends.length);
     }
+    ends[place] = Math.max(ends[place], end);
+    transactionEnds[place] = Math.max(transactionEnds[place], transactionEnd);
+    weights[place] += weight;
+  }
+
+  /// The edit's steps, or 0 if it is not plain. If it is, [EditReader#edit] would have refused
+  /// nothing but a text that is not UTF-8.
+  private static int lengthIfPlain(EditReader in) {
+    if (in.kind() == EditHeader.AT_ROOT || in.kind() >= EditHeader.FIELD) {
+      return 0;
+    }
+    int length = isDelete(in) ? in.size() : in.characters();
     int targetEnd = in.targetAuthor() == in.author() ? in.number() : Id.MAX_STEPS;
-    return in.size() > 0
-        && in.size() <= Id.MAX_STEPS - in.number()
-        && 0 <= in.targetStep()
-        && in.targetStep() < targetEnd
-        && (isDelete(in) ? in.size() <= in.targetStep() + 1 : in.hasAsciiText())
-        && (!in.stamped() || hasPlainStamp(in));
+    boolean isPlain =
+        length <= Id.MAX_STEPS - in.number()
+            && 0 <= in.targetStep()
+            && in.targetStep() < targetEnd
+            && (!isDelete(in) || length <= in.targetStep() + 1)
+            && (!in.stamped() || hasPlainStamp(in, length));
+    return isPlain ? length : 0;
   }
 
   private static boolean isDelete(EditReader in) {
     return in.kind() == EditHeader.DELETE_FORWARD || in.kind() == EditHeader.DELETE_BACKWARD;
   }
 
-  private static boolean hasPlainStamp(EditReader in) {
-    int steps = in.transactionSteps(in.size());
+  private static boolean hasPlainStamp(EditReader in, int length) {
+    int steps = in.transactionSteps(length);
     boolean isPlain =
         CausalStamp.isInRange(in.epochSeconds())
             && in.sawCount() <= CausalStamp.MAX_SAW
@@ -293,7 +338,7 @@ public final class DecodedPage {
     return isPlain;
   }
 
-  private int keepStamp(EditReader in) {
+  private int keepStamp(EditReader in, int length) {
     int stamp = stampInts;
     stampInts += SAW + 2 * in.sawCount();
     if (stampInts > stamps.length) {
@@ -301,7 +346,7 @@ public final class DecodedPage {
     }
     stamps[stamp] = (int) (in.epochSeconds() >>> Integer.SIZE);
     stamps[stamp + 1] = (int) in.epochSeconds();
-    stamps[stamp + TRANSACTION_STEPS] = in.transactionSteps(in.size());
+    stamps[stamp + TRANSACTION_STEPS] = in.transactionSteps(length);
     stamps[stamp + SAW_COUNT] = in.sawCount();
     for (int i = 0; i < in.sawCount(); i++) {
       stamps[stamp + SAW + 2 * i] = in.sawAuthor(i);

@@ -118,7 +118,7 @@ public final class EditReader {
     return saw[2 * index + 1];
   }
 
-  /// Moves to the next edit. The caller then takes its `edit`, or calls `passPlain`.
+  /// Moves to the next edit. The caller then takes its `edit`, or passes it.
   void advance() {
     head = in.heads().readByte();
     if ((head & EditHeader.SAME_AUTHOR) == 0) {
@@ -187,6 +187,18 @@ public final class EditReader {
   int passPlain(int textBytes) {
     next.set(author, number + size);
     return in.text().skip(textBytes);
+  }
+
+  /// How many steps an insert takes, if its text is well formed.
+  int characters() {
+    return in.text().charactersIn(size);
+  }
+
+  /// Passes any other insert, of so many [#characters], and returns its text.
+  String passWide(int characters) {
+    String text = in.text().readUtf8(size);
+    next.set(author, number + characters);
+    return text;
   }
 
   byte[] textBytes() {

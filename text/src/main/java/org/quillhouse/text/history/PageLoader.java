@@ -74,6 +74,7 @@ final class PageLoader {
                 page.sawCount(stamp),
                 page.transactionSteps(stamp))
             : log.lastBurst();
+    int textWeight = 0;
     if (deletes) {
       boolean backward = page.kind(row) == EditHeader.DELETE_BACKWARD && length > 1;
       history.appendDelete(log, burst, owner, target + 1 - length, target + 1, backward);
@@ -82,11 +83,22 @@ final class PageLoader {
       if (isStamped || kind == Kind.INSERT_LEFT || owner != log || target != number - 1) {
         history.open(log, kind, owner.index, target, burst);
       }
-      log.extendWithAscii(page.text(), page.textOffset(row), length);
+      textWeight = extend(log, row);
     }
     int stampWeight = isStamped ? CausalStamp.weigh(page.sawCount(stamp)) : 0;
-    history.recordGrowth(log, number, stampWeight + (deletes ? 0 : length));
+    history.recordGrowth(log, number, stampWeight + textWeight);
     return true;
+  }
+
+  /// Adds an insert's text to `log`, and returns what that weighs.
+  private int extend(AuthorLog log, int row) {
+    String wide = page.wideText(row);
+    if (wide == null) {
+      log.extendWithAscii(page.text(), page.textOffset(row), page.length(row));
+      return page.length(row);
+    }
+    log.extendWithText(wide, page.length(row));
+    return wide.length();
   }
 
   /// If so, `saw` now holds the steps that it names, with authors as the indexes of their logs.

@@ -89,6 +89,13 @@ public final class PeerDownload {
     }
     lastChunkMillis = clock.nowMillis();
     link.askForMore();
+    if (chunk.page()
+        && !story.isHome()
+        && pagesAhead.isEmpty()
+        && story.pages().load(chunk.batch(), chunk.tags())) {
+      story.settle();
+      return;
+    }
     List<Edit> edits = Batch.decode(chunk.batch(), Protocol.MAX_BATCH_WEIGHT);
     // A subscription that takes up a transaction in the middle has not seen its first pages.
     boolean isNextPage = story.pages().endsAtPage() && story.replica().arrivingBytes() == 0;

@@ -11,13 +11,20 @@ public final class DelayWindow {
 
   private static final int QUEUED_MILLIS = 50;
 
-  private final int mostPages;
+  private int leastPages = LEAST_PAGES;
+  private int mostPages;
   private final ArrayDeque<Long> sentAtMillis = new ArrayDeque<>(LEAST_PAGES);
   private int pages = LEAST_PAGES;
   private long quickestMillis = Long.MAX_VALUE;
 
   public DelayWindow(int mostPages) {
     this.mostPages = mostPages;
+  }
+
+  /// From the next answer on it has this size, whatever the delay.
+  public void fixAt(int pages) {
+    leastPages = pages;
+    mostPages = pages;
   }
 
   public boolean isFull() {
@@ -35,7 +42,7 @@ public final class DelayWindow {
       quickestMillis = Math.min(quickestMillis, millis);
       // Where the round trip is short, so is the queue that fills the line.
       boolean isQueued = millis - quickestMillis > Math.min(QUEUED_MILLIS, quickestMillis + 1);
-      pages = Math.clamp(isQueued ? pages - 1L : pages + 2L, LEAST_PAGES, mostPages);
+      pages = Math.clamp(isQueued ? pages - 1L : pages + 2L, leastPages, mostPages);
     }
   }
 }

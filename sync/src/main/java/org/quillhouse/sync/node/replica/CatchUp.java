@@ -25,7 +25,7 @@ public final class CatchUp {
 
   private int packedWeight;
 
-  /// @param receipts null for a node, which is sent none
+  /// @param receipts null for a node, which is sent a sealed page's checksums in their place
   public CatchUp(
       History saved, SnapshotPages pages, Version has, @Nullable ReceiptIssuer receipts) {
     this.receipts = receipts;
@@ -57,7 +57,7 @@ public final class CatchUp {
     if (lacksPage()) {
       SnapshotPages.Page page = pages.get(nextPage);
       List<Long> tags =
-          receipts == null ? List.of() : receipts.tagsFor(page, pages.tagsOf(nextPage));
+          receipts == null ? page.sumsAsList() : receipts.tagsFor(page, pages.tagsOf(nextPage));
       nextPage++;
       isAmongPages = true;
       lacksTail = true;

@@ -29,13 +29,26 @@ public final class LoadingWarmUp {
   public static void run(Checksum checksum) {
     List<byte[]> batches = madeUpPages();
     for (int load = 0; load < LOADS; load++) {
-      var replica = new StoryReplica(checksum);
-      var pages = new SnapshotPages(replica);
-      for (byte[] batch : batches) {
-        List<Edit> edits = Batch.decode(batch, Integer.MAX_VALUE);
-        checkState(edits.stream().allMatch(replica::addSaved), "the made-up story does not apply");
-        pages.add(SnapshotPages.Page.of(batch, edits));
-      }
+      loadAsAGuest(loadAsAHome(batches, checksum), checksum);
+    }
+  }
+
+  private static SnapshotPages loadAsAHome(List<byte[]> batches, Checksum checksum) {
+    var replica = new StoryReplica(checksum);
+    var pages = new SnapshotPages(replica);
+    for (byte[] batch : batches) {
+      List<Edit> edits = Batch.decode(batch, Integer.MAX_VALUE);
+      checkState(edits.stream().allMatch(replica::addSaved), "the made-up story does not apply");
+      pages.add(SnapshotPages.Page.of(batch, edits));
+    }
+    return pages;
+  }
+
+  private static void loadAsAGuest(SnapshotPages sent, Checksum checksum) {
+    var pages = new SnapshotPages(new StoryReplica(checksum));
+    for (int i = 0; i < sent.size(); i++) {
+      SnapshotPages.Page page = sent.get(i);
+      checkState(pages.load(page.batch(), page.sumsAsList()), "a made-up page does not load");
     }
   }
 

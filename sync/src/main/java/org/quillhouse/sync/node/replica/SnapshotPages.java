@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.DecodedPage;
+import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Prerequisites;
@@ -69,11 +72,16 @@ public final class SnapshotPages {
           new long[0]);
     }
 
+    List<Long> sumsAsList() {
+      return Arrays.stream(sums).boxed().toList();
+    }
+
     static Page pack(List<Edit> edits) {
       return of(Batch.pack(edits), edits);
     }
   }
 
+  private final StoryReplica replica;
   private final History saved;
   private final StoryUsageByUser usage;
   private final SavedChecksums checksums;
@@ -93,6 +101,7 @@ public final class SnapshotPages {
   private long recentAtWeight;
 
   public SnapshotPages(StoryReplica replica) {
+    this.replica = replica;
     saved = replica.saved();
     usage = replica.usage();
     checksums = new SavedChecksums(replica);
@@ -140,6 +149,33 @@ public final class SnapshotPages {
     sealed = sealed.union(reach);
     unfinished = sealed.covers(unfinished) ? page.begun() : unfinished.union(page.begun());
     recentTail = null;
+  }
+
+  /// Takes a home's page into a guest's history, and for the next page here, at a quarter of the
+  /// cost of applying its edits. Returns false, having changed nothing, if it must go that way.
+  ///
+  /// @param sums the [Page#sums] that the home has for it
+  /// @throws MalformedException if it is bad, or does not apply
+  public boolean load(byte[] batch, List<Long> sums) {
+    if (!endsAtPage() || !unfinished.isEmpty()) {
+      return false;
+    }
+    var page = new DecodedPage(batch, Protocol.MAX_BATCH_WEIGHT);
+    page.checkEnd();
+    if (sums.size() != page.writers().length || !replica.mayLoad(page)) {
+      return false;
+    }
+    replica.loadSealedPage(page, sums);
+    Version reach = Version.endsOf(page);
+    if (!sealed.covers(reach) && reach.stream().allMatch(replica::hasSaved)) {
+      var weights = new HashMap<String, Integer>();
+      for (int i = 0; i < sums.size(); i++) {
+        weights.merge(page.writers()[i].user(), page.weightOfWriter(i), Integer::sum);
+      }
+      int weight = weights.values().stream().mapToInt(Integer::intValue).sum();
+      add(new Page(batch, reach, Version.EMPTY, Version.EMPTY, weight, weights, new long[0]));
+    }
+    return true;
   }
 
   /// Takes a laptop's page, which has just been saved, for the next one here. If it builds on the

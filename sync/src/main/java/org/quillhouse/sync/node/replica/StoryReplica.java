@@ -5,6 +5,7 @@ import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -22,6 +23,8 @@ import org.quillhouse.sync.node.replica.AuthorProgress.Unsaved;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.Checksum;
+import org.quillhouse.text.codec.DecodedPage;
+import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -60,6 +63,17 @@ public final class StoryReplica implements KnownSteps {
     default void onSaved(SavedPage page) {
       onSaved(page.edits(), null);
     }
+
+    /// Whether nobody needs to hear of each key, so that [#onLoaded] would do.
+    default boolean needsNoKeys() {
+      return false;
+    }
+
+    /// In place of all the above, for [#loadSealedPage].
+    ///
+    /// @param writers those whose saved steps have grown
+    /// @param others the new edits, but for text beside a character and deletes
+    default void onLoaded(List<Author> writers, List<Edit> others) {}
 
     void onSetAside(List<Edit> edits);
 
@@ -342,13 +356,59 @@ public final class StoryReplica implements KnownSteps {
       onAppendedSaved(progress, measure(page.edits()));
       return;
     }
-    digest += page.end().checksum() - progress.appliedSum();
-    progress.addSaved(page.end());
-    usage.recount(progress);
+    trust(progress, page.end());
     if (listener != null) {
       listener.onApplied(page);
       listener.onSaved(page);
     }
+  }
+
+  /// Whether [#loadSealedPage] may take a page, if that builds only on what is saved here.
+  boolean mayLoad(DecodedPage page) {
+    return (listener == null || listener.needsNoKeys())
+        && arriving.isEmpty()
+        && page.finishesItsTransactions()
+        && Arrays.stream(page.writers()).allMatch(it -> count(it) == countSaved(it));
+  }
+
+  /// As [#loadSavedPage], for a page of a home's snapshot, which may have many writers.
+  ///
+  /// @param sums that home's checksum of each of the page's writers, at its end
+  /// @throws MalformedException if it does not apply, which an honest home's stream never causes
+  void loadSealedPage(DecodedPage page, List<Long> sums) {
+    List<Edit> others =
+        page.others().stream().filter(it -> it.end() > countSaved(it.author())).toList();
+    var writers = new ArrayList<Author>();
+    try {
+      saved.applyPage(page, arriving);
+    } finally {
+      // Even a bad page may have applied in part.
+      for (int i = 0; i < page.writers().length; i++) {
+        Author author = page.writers()[i];
+        int from = countSaved(author);
+        int to = saved.count(author);
+        if (to > from) {
+          AuthorProgress progress = progressOf(author);
+          long sum =
+              to == page.endOfWriter(i)
+                  ? sums.get(i)
+                  : progress.appliedSum() + measure(saved.viewOf(author, from)).sum();
+          trust(progress, new Vote(author, to, sum));
+          writers.add(author);
+        }
+      }
+      if (listener != null) {
+        listener.onLoaded(
+            writers, others.stream().filter(it -> it.end() <= countSaved(it.author())).toList());
+      }
+    }
+  }
+
+  /// The history has been given the author's steps up to `end`.
+  private void trust(AuthorProgress progress, Vote end) {
+    digest += end.checksum() - progress.appliedSum();
+    progress.addSaved(end);
+    usage.recount(progress);
   }
 
   private boolean saveIfHere(Vote end) {

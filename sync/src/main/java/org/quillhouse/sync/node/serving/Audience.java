@@ -110,6 +110,11 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
         || anyNode(subscriber -> !subscriber.isFromHome());
   }
 
+  /// Whether any subscriber has caught up, and is sent each edit as that is saved.
+  public boolean hasLiveReaders() {
+    return toNodes.readers() + toLaptops.readers() > 0;
+  }
+
   public boolean isWaiting() {
     return !laptops.isEmpty() || standbys.isWaiting() || anyNode(NodeSubscriber::isAwaited);
   }

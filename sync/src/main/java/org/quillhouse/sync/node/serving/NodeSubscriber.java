@@ -12,6 +12,7 @@ import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.memory.Demand;
 import org.quillhouse.sync.node.memory.Shortage;
+import org.quillhouse.sync.node.pacing.DelayWindow;
 import org.quillhouse.sync.node.replica.CatchUp;
 import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.replica.SenderChecksums;
@@ -38,6 +39,10 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
 
   /// How long another node's `Need` counts.
   private static final int NEED_MILLIS = 1_000;
+
+  /// A guest takes all that has come in one turn, so few pages keep its turns short. After a
+  /// blackout they are long anyway, and a long story would take a hundred of them.
+  private static final int PAGES_AFTER_A_BLACKOUT = 24;
 
   private final Caller session;
   private final NodeContext context;
@@ -158,6 +163,12 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   void sendChunk(ServedStory story, CatchUp catchUp) {
     tellDated(story);
     send(catchUp.next(id()));
+  }
+
+  @Override
+  void sizeWindow(DelayWindow window) {
+    boolean isWide = !isFromHome() && context.jointStart().isAfterABlackout();
+    window.fixAt(isWide ? PAGES_AFTER_A_BLACKOUT : DelayWindow.LEAST_PAGES);
   }
 
   @Override

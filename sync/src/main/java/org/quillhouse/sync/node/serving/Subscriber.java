@@ -128,6 +128,9 @@ public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTa
 
   abstract void onCaughtUp(ServedStory story);
 
+  /// The other end has taken a chunk, and asks for more.
+  void sizeWindow(DelayWindow window) {}
+
   /// Gives back whatever was counted against the caller.
   void onClosed() {}
 
@@ -307,6 +310,7 @@ public abstract sealed class Subscriber implements FanOut.Reader, SubscriptionTa
 
   void onMore() {
     if (window != null) {
+      sizeWindow(window);
       window.onAnswered(context.clock().nowMillis());
     }
     continueCatchUp();
