@@ -119,6 +119,10 @@ public final class PeerNetwork implements Network {
     return unproven.size();
   }
 
+  int links() {
+    return open.size();
+  }
+
   @Override
   public Connection dial(String url, Receiver receiver) {
     NodeAddress address;
@@ -233,14 +237,19 @@ public final class PeerNetwork implements Network {
     socket.pipeline().addLast(handshake, peer.newDecoder(cause -> onError(who, cause)));
     open.add(peer);
     handshakes.put(peer, handshake);
-    socket
-        .closeFuture()
-        .addListener(_ -> {
-          open.remove(peer);
-          handshakes.remove(peer);
-          unproven.remove(peer);
-        });
+    socket.closeFuture().addListener(_ -> forget(peer));
     core.eventLoop().register(socket);
+  }
+
+  /// Any thread, since a link for bulk closes on its own.
+  private void forget(PeerConnection peer) {
+    if (!core.eventLoop().inEventLoop()) {
+      core.execute(() -> forget(peer));
+      return;
+    }
+    open.remove(peer);
+    handshakes.remove(peer);
+    unproven.remove(peer);
   }
 
   // Only for a socket that has connected: one that never did fails its handshake too.

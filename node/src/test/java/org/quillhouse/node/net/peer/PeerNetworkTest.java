@@ -76,6 +76,33 @@ final class PeerNetworkTest {
   }
 
   @Test
+  void aBulkLinkThatClosesChangesNothingUnderTheCore() throws Exception {
+    List<NodeConfig> nodes = TestConfigs.found(dir, false);
+    listen(nodes.get(1));
+    PeerNetwork network = network(nodes.get(0));
+    var call = (PeerConnection) core.ask(() -> network.dial(nodes.get(1).self().url(), caller));
+    core.execute(() -> {
+      call.useForBulk();
+      call.send(new byte[] {1});
+    });
+    listener.messages.take();
+    var closed = new CompletableFuture<Boolean>();
+    call.channel().closeFuture().addListener(_ -> closed.complete(core.eventLoop().inEventLoop()));
+
+    int linksInTheSameTask =
+        core.ask(() -> {
+          call.channel().close();
+          closed.join();
+          return network.links();
+        });
+
+    assertThat(closed.get()).as("closed on the core").isFalse();
+    assertThat(linksInTheSameTask).isOne();
+    caller.closed.get();
+    assertThat(core.ask(network::links)).isZero();
+  }
+
+  @Test
   void nothingIsHeardAfterGossipThatThisNodeCannotTake() throws Exception {
     List<NodeConfig> nodes = TestConfigs.found(dir, false);
     PeerNetwork behind = network(nodes.get(1));
