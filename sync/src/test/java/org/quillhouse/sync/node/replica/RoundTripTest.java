@@ -17,6 +17,7 @@ import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.PackedStories;
 import org.quillhouse.sync.protocol.PackedStory;
 import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
@@ -120,6 +121,29 @@ class RoundTripTest {
       assertThat(node.digest()).isEqualTo(story.home.digest());
       assertThat(assembler.sizeBytes() + node.arrivingBytes()).isZero();
     }
+    assertThatAGuestTakes(List.of(load(batches), afterRestore), story);
+  }
+
+  /// The sources cut their pages differently, and the guest changes between them as lines break.
+  private static void assertThatAGuestTakes(List<LoadedReplica> sources, CrowdedStory story) {
+    var guest = new StoryReplica(CHECKSUM);
+    var pages = new SnapshotPages(guest);
+    for (int most = 1; !guest.saved().version().equals(story.home.saved().version()); most++) {
+      assertThat(most).isLessThan(100);
+      for (Reply.Chunk chunk : chunksOf(sources.get(most % 2), guest.received(), most)) {
+        if (!chunk.page() || !pages.load(chunk.batch(), chunk.tags())) {
+          assertThat(Batch.decode(chunk.batch(), Protocol.MAX_BATCH_WEIGHT))
+              .allMatch(guest::addSaved);
+        }
+        guest.checkInvariants();
+      }
+      while (most % 3 > 0 && !pages.endsAtPage()) {
+        pages.add(SnapshotPages.Page.pack(pages.tail()));
+      }
+    }
+    assertThat(guest.digest()).isEqualTo(story.home.digest());
+    assertThat(guest.saved().weight()).isEqualTo(story.home.saved().weight());
+    assertThat(Replica.load(pages.batches()).text().equals(story.written.text())).isTrue();
   }
 
   private static void assertThatDigestMatches(List<byte[]> batches, CrowdedStory story) {
@@ -148,10 +172,14 @@ class RoundTripTest {
   }
 
   private static List<byte[]> download(LoadedReplica source, Version has, int mostChunks) {
+    return chunksOf(source, has, mostChunks).stream().map(Reply.Chunk::batch).toList();
+  }
+
+  private static List<Reply.Chunk> chunksOf(LoadedReplica source, Version has, int mostChunks) {
     var catchUp = new CatchUp(source.replica().saved(), source.pages(), has, null);
-    var chunks = new ArrayList<byte[]>();
+    var chunks = new ArrayList<Reply.Chunk>();
     while (!catchUp.isDone() && chunks.size() < mostChunks) {
-      chunks.add(catchUp.next(1).batch());
+      chunks.add(catchUp.next(1));
     }
     return chunks;
   }
