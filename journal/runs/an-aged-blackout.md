@@ -4,3 +4,35 @@
 
 [The whole fault run](separate-machines-in-0.5.0.md#the-fault-run) misses the five seconds after its two blackouts, in the hot story, though short runs keep them. Which step grows with the story's age?
 One machine cannot start 30 cold nodes beside 4,200 laptops in the time that is in question, so this needs the fault run's own 30 nodes of four cores, and its twelve load machines.
+
+## The answer
+
+**The late copies were behind guests that downloaded the story edit by edit, on cold cores.** With [a cheaper download](../decisions/a-guest-loads-pages.md) the last copy changed after 3.2 to 4.2 s, where the old build took 4.4 to 10.6 s on the same hosts.
+
+Twelve `faults load`s typed as in the fault run, with seeds 6530 to 6541, and the nodes printed traces of their first 14 s. Each blackout lasted 10 s.
+A figure is the last change on any laptop of the first load's hot story, in seconds from when the last node listened. It comes from the laptops' traces, since we gave the machines back before the checks had ended.
+
+| The story's age, minutes | 33206b44, first hosts | Other hosts, in turn: 33206b44 | The new download |
+| --- | --: | --: | --: |
+| 0.3 | 2.3 | | |
+| 5 | 8.2 | 9.1 | |
+| 6 | 6.6, with an empty disk | | 4.2 |
+| 7 | 7.4 | 10.6 | |
+| 8 | 7.7, with an empty disk | | 3.2 |
+| 9 and 10, with an empty disk | | 4.4 | 3.2 |
+
+The old build's traces also noted each downloaded edit, and the new build's did not. That favours the new one, but the untraced fault run had taken 6.8 and 10.8 s too. A figure over five seconds is also lengthened by the check, which then starts and keeps the laptops' machine busy.
+
+## Where the time went
+
+In the first hosts' second blackout, the story had 93 pages of about 1,500 edits. All but six laptops were current within 4.3 s. Those six may use only one node, and theirs were two slow machines that had listened late.
+
+| Seconds, on one of those two | |
+| --- | --: |
+| It listens | -0.7 |
+| The first page comes | 0.9 |
+| Its own shards are in sync. Turns have taken 0.2 to 0.5 s, and each brought two pages. | 3.2 |
+| The last page is in. Since then pages have taken two thirds of the core, at 25 ms each. | 5.2 |
+
+So there were two costs, and both grow with the story: 17 µs for each edit, and a round trip for every two pages.
+With the new download, the last step is the story's own homes. On slow machines they were in sync after 2.0 to 2.3 s, and the outage's keys then took one to two seconds to be saved and shown.

@@ -148,7 +148,7 @@ Shorter runs had shown more, with the blackouts in their first minute. These are
 | The first part of [the head start](../decisions/head-start.md) | 10.3, and 4.8 | 4.7, and 4.8 |
 | All of it, on 6018fe0c; two loads had started too late to count | 3.3, and 3.9 | 3.7, and 3.8 |
 
-By the ninth round the hot story has had about half a million more edits than there. We guess that loading and downloading it is what grew, and did not trace that. **A blackout must be tried on an aged story.**
+By the ninth round the hot story has had about half a million more edits than there. We guessed that loading and downloading it is what grew, and did not trace that. [A later run](an-aged-blackout.md) did.
 
 ## Pushed further
 

@@ -42,6 +42,19 @@ class LackingOnlyTest implements SimSocket.Observer {
   }
 
   @Test
+  void hundredsOfStoriesThatEachLackAKeyShareTheirRoundTripsAndFsyncs() {
+    write(400, 6_000);
+    Runnable mend = cluster.cutOff(third());
+    write(400, 1);
+    cluster.diskMillis = 40;
+    cluster.delayBetweenServers(10);
+
+    assertThat(healAndAwaitEqualDisks(mend)).isLessThan(5_000);
+
+    assertThat(rangeBytes).isBetween(1L, 400 * 1_000L);
+  }
+
+  @Test
   void soDoMissedPagesAndTheHomesThatAreAheadAreSentNothing() {
     write(1, 600_000);
     Runnable mend = cluster.cutOff(third());

@@ -34,15 +34,20 @@ import org.quillhouse.text.history.Version;
 /// Fetches what this disk lacks of each story that is not small (R12). The source is told this
 /// disk's version, and sends only the rest. For the node's thread.
 ///
-/// What comes is checked and written only when it is complete. A few stories are under way at once,
+/// What comes is checked and written only when it is complete. Several stories are under way at once,
 /// but only one of which much is lacking. Its memory is a loan, which outlasts a broken link, so
 /// that the next round goes on from there.
 final class LargeStoryFetches {
-  private static final int AT_ONCE = 4;
+  private static final int LEAST_AT_ONCE = 4;
+
+  /// Stories that lack little share their round trips and fsyncs. Each that ends lets one more
+  /// start, until one lacks more than a few keys or must be put off.
+  private static final int MOST_AT_ONCE = 128;
 
   /// A story needs the turn once it has gathered more than this, and until then asks for no more.
   private static final int LITTLE_BYTES = 32 << 10;
 
+  private static final int FEW_KEYS_BYTES = 8 << 10;
   private static final int KEPT_MILLIS = 60_000;
 
   /// The source from which more had come before a break gets this long to go on.
@@ -101,6 +106,7 @@ final class LargeStoryFetches {
 
   private final SequencedMap<Origin, Interrupted> interrupted = new LinkedHashMap<>();
   private @Nullable Job hasTheTurn;
+  private int atOnce = LEAST_AT_ONCE;
 
   LargeStoryFetches(
       NodeContext context,
@@ -145,7 +151,7 @@ final class LargeStoryFetches {
       hasTheTurn = takeNext(awaitingTheTurn);
       Optional.ofNullable(hasTheTurn).ifPresent(this::start);
     }
-    for (Job job; underWay.size() < AT_ONCE && (job = takeNext(queue)) != null; ) {
+    for (Job job; underWay.size() < atOnce && (job = takeNext(queue)) != null; ) {
       start(job);
     }
   }
@@ -212,6 +218,9 @@ final class LargeStoryFetches {
     }
     job.shard().onClaim(job.source().name(), range.completeness());
     StoredStory stretch = range.stories().getFirst();
+    if (stretch.sizeBytes() > FEW_KEYS_BYTES) {
+      atOnce = LEAST_AT_ONCE;
+    }
     if (stretch.extent() == Extent.MISSING) {
       end(job, gathered, NoWrite.NOT_NOW);
     } else if (stretch.extent() == Extent.BUSY) {
@@ -328,6 +337,7 @@ final class LargeStoryFetches {
 
   private void end(Job job, NoWrite why) {
     underWay.remove(job.story());
+    atOnce = why == NoWrite.NOT_NOW ? LEAST_AT_ONCE : Math.min(atOnce + 1, MOST_AT_ONCE);
     if (job.equals(hasTheTurn)) {
       hasTheTurn = null;
     }
