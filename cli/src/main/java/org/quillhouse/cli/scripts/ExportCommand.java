@@ -29,7 +29,9 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /// Writes each story of its user's lists to a file, by the GET of a whole story.
-@Command(name = "export", description = "Writes each listed story as ID.json, in ninjs. Safe to repeat.")
+@Command(
+    name = "export",
+    description = "Writes each listed story as ID.json, in ninjs. Safe to repeat.")
 public final class ExportCommand implements Callable<Integer> {
   private static final int PAUSE_MILLIS = 500;
 

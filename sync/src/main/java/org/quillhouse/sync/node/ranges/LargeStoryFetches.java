@@ -34,9 +34,9 @@ import org.quillhouse.text.history.Version;
 /// Fetches what this disk lacks of each story that is not small (R12). The source is told this
 /// disk's version, and sends only the rest. For the node's thread.
 ///
-/// What comes is checked and written only when it is complete. Several stories are under way at once,
-/// but only one of which much is lacking. Its memory is a loan, which outlasts a broken link, so
-/// that the next round goes on from there.
+/// What comes is checked and written only when it is complete. Several stories are under way at
+/// once, but only one of which much is lacking. Its memory is a loan, which outlasts a broken link,
+/// so that the next round goes on from there.
 final class LargeStoryFetches {
   private static final int LEAST_AT_ONCE = 4;
 
