@@ -125,6 +125,7 @@ public final class Feed {
     return whole.join();
   }
 
+  /// Reads only those that have all their homes, since any other may be as slow as the main lane.
   private Page pageOfSpares(
       FeedCursor cursor, Readership readership, Forked<LaneSurvey.Result> survey, Instant now)
       throws InterruptedException, CoreBusyException {
@@ -132,12 +133,19 @@ public final class Feed {
     if (lanes.inUse().size() == 1 || lanes.wholeSpareInAnOutage().isEmpty()) {
       return none;
     }
-    LaneCursor main = cursor.lanes().firstEntry().getValue();
-    var unread = new LanePoll.Result(List.of(), main, main, true, main.owedCount(), List.of());
-    var polls = new TreeMap<>(Map.of(FeedLane.MAIN, new Forked<>(() -> unread)));
+    var polls = new TreeMap<Integer, Forked<LanePoll.Result>>();
+    for (Map.Entry<Integer, LaneCursor> lane : placesIn(cursor, now).entrySet()) {
+      if (lane.getKey() == FeedLane.MAIN
+          || !store.hasAllHomesInReach(FeedLane.anchorOf(lane.getKey()))) {
+        LaneCursor place = lane.getValue();
+        var unread =
+            new LanePoll.Result(
+                List.of(), place, place, true, place.owedCount() + UNKNOWN_ITEMS, List.of());
+        polls.put(lane.getKey(), new Forked<>(() -> unread));
+      }
+    }
     pollNewLanes(cursor, readership, survey, now, polls);
-    return FeedLanes.unlessDown(() -> pageOf(polls, UNKNOWN_ITEMS, cursor, readership, now))
-        .orElse(none);
+    return FeedLanes.unlessDown(() -> pageOf(polls, 0, cursor, readership, now)).orElse(none);
   }
 
   private Page wholePage(
@@ -152,7 +160,7 @@ public final class Feed {
     return pageOf(polls, UNKNOWN_ITEMS * unheard, cursor, readership, now);
   }
 
-  /// @param unknown how many items may be in lanes that have not been read
+  /// @param unknown how many items may be in lanes that this node has not heard of
   private Page pageOf(
       Map<Integer, Forked<LanePoll.Result>> polls,
       int unknown,
@@ -206,16 +214,21 @@ public final class Feed {
         .sum();
   }
 
+  private Map<Integer, LaneCursor> placesIn(FeedCursor cursor, Instant now) {
+    var places = new TreeMap<>(cursor.lanes());
+    lanes
+        .inUse()
+        .forEach(it -> places.putIfAbsent(it, new LaneCursor(0, EmbargoSchedule.Place.at(now))));
+    return places;
+  }
+
   private void pollNewLanes(
       FeedCursor cursor,
       Readership readership,
       Forked<LaneSurvey.Result> survey,
       Instant now,
       Map<Integer, Forked<LanePoll.Result>> polls) {
-    var places = new TreeMap<>(cursor.lanes());
-    lanes
-        .inUse()
-        .forEach(it -> places.putIfAbsent(it, new LaneCursor(0, EmbargoSchedule.Place.at(now))));
+    Map<Integer, LaneCursor> places = placesIn(cursor, now);
     places.keySet().removeAll(polls.keySet());
     places.forEach((lane, place) -> {
       var poll = new LanePoll(store, publisher, lanes, lanes.get(lane), readership, survey, now);

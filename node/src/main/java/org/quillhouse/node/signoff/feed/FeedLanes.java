@@ -107,7 +107,12 @@ public final class FeedLanes {
       Optional<Integer> spare = wholeSpareInAnOutage();
       if (spare.isPresent()) {
         Optional<Filing> filing = unlessDown(() -> fileIn(spare.get(), write));
-        return filing.isPresent() ? filing.get() : usual.join();
+        if (filing.isEmpty()) {
+          break;
+        }
+        // It would go on to open another lane.
+        usual.cancel();
+        return filing.get();
       }
     }
     return usual.join();

@@ -158,15 +158,21 @@ class FeedLanesTest {
     customer.poll();
     var isStuck = new CompletableFuture<Boolean>();
     var isOver = new CompletableFuture<Boolean>();
+    int stuckSpare =
+        IntStream.iterate(1, it -> it + 1)
+            .filter(it -> tripleOf(FeedLane.anchorOf(it)).equals(tripleOf("_wire.0")))
+            .findFirst()
+            .orElseThrow();
     wire.lacksAHome = it -> tripleOf(it).equals(tripleOf("_wire.0"));
     wire.beforeUse =
         it -> {
-          if (it.equals("_wire.0")) {
+          if (it.equals("_wire.0") || it.equals("_wire.0@" + FeedLane.anchorOf(stuckSpare))) {
             isStuck.complete(true);
             isOver.join();
           }
         };
     FakeNode node = wire.node();
+    node.openLane(stuckSpare);
     var page = new Forked<>(() -> node.feed.after(customer.cursor, Readership.EVERYBODY, NOON));
     isStuck.join();
 
