@@ -20,8 +20,8 @@ import org.quillhouse.text.edit.Edit;
 public final class PeerDownload {
   private static final int STALLED_MILLIS = 400;
 
-  /// A source that answers pings is only busy. The others are likely to be as busy, and changing to
-  /// one would give them all more to do.
+  /// A source that is still heard is only busy. The others are likely to be as busy, and changing
+  /// to one would give them all more to do.
   private static final int BUSY_MILLIS = 2_000;
 
   /// A batch that takes no more than this is people typing, who will not fill the memory.
@@ -31,7 +31,7 @@ public final class PeerDownload {
   public interface Link {
     void askForMore();
 
-    boolean isAnswering();
+    boolean isHeard();
 
     /// Subscribes afresh, from the version that the story has now.
     void reopen();
@@ -184,8 +184,7 @@ public final class PeerDownload {
   }
 
   boolean hasStalled() {
-    return clock.nowMillis() - lastChunkMillis
-        > (link.isAnswering() ? BUSY_MILLIS : STALLED_MILLIS);
+    return clock.nowMillis() - lastChunkMillis > (link.isHeard() ? BUSY_MILLIS : STALLED_MILLIS);
   }
 
   private boolean isSaved(SnapshotPages.Page page) {

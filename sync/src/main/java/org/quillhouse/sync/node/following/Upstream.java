@@ -507,8 +507,8 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   }
 
   @Override
-  public boolean isAnswering() {
-    return peer.isAnswering();
+  public boolean isHeard() {
+    return peer.isHeard();
   }
 
   @Override

@@ -253,6 +253,14 @@ public final class Upstreams {
     return upstreams.stream().filter(it -> it.isHome() && it.peer().hasQueue()).count() >= 2;
   }
 
+  /// Whether two homes may not yet have read all that this node had sent them by `millis`.
+  public boolean areStillReading(long millis) {
+    return upstreams.stream()
+            .filter(it -> it.isHome() && it.peer().lastAnsweredMillis() <= millis)
+            .count()
+        >= 2;
+  }
+
   /// How many homes are in sync for the story, answering and prompt, this node included.
   public int healthyHomes() {
     int homes = sync.isInSync() ? 1 : 0;

@@ -19,7 +19,7 @@ import org.quillhouse.text.edit.Edit;
 /// unsaved a moment later, and relays it.
 final class EditForwarder {
 
-  /// After a paste has had to wait, so long goes by before it is relayed. It is still on its way.
+  /// A paste that has had to wait is relayed only so long after the homes have read its end.
   private static final int DRAIN_MILLIS = 2_000;
 
   private static final int STAND_IN_MILLIS = 30;
@@ -32,6 +32,7 @@ final class EditForwarder {
   private final CoalescingTimer forwarding;
   private long relayedBeforeMillis = Long.MIN_VALUE;
   private long congestedUntilMillis = Long.MIN_VALUE;
+  private long lastRoundMillis = Long.MIN_VALUE;
 
   EditForwarder(
       StoryReplica replica, Upstreams upstreams, SavedNotices savedNotices, NodeContext context) {
@@ -94,11 +95,15 @@ final class EditForwarder {
   }
 
   private boolean relayOlderThan(int millis) {
-    if (context.clock().nowMillis() < congestedUntilMillis) {
+    long now = context.clock().nowMillis();
+    if (now < congestedUntilMillis) {
+      if (upstreams.areStillReading(lastRoundMillis)) {
+        congestedUntilMillis = now + DRAIN_MILLIS;
+      }
       return true;
     }
     long from = relayedBeforeMillis;
-    long to = Math.max(from, context.clock().nowMillis() - millis - context.slackMillis());
+    long to = Math.max(from, now - millis - context.slackMillis());
     relayedBeforeMillis = to;
     ToLongFunction<AuthorProgress.Unsaved> since =
         entry -> entry.arrivedMillis() + entry.graceMillis();
@@ -121,6 +126,9 @@ final class EditForwarder {
     var unsaved = new ArrayList<>(round);
     unsaved.removeIf(edit -> !replica.awaitsSave(edit));
     forwardNow(unsaved);
+    if (!EditLists.areOneMessage(round)) {
+      lastRoundMillis = context.clock().nowMillis();
+    }
     round.clear();
     if (!outbox.isEmpty()) {
       forwarding.runWithin(EditLists.ROUND_MILLIS);

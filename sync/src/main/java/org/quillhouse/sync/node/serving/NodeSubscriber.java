@@ -13,6 +13,7 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.memory.Demand;
 import org.quillhouse.sync.node.memory.Shortage;
 import org.quillhouse.sync.node.pacing.DelayWindow;
+import org.quillhouse.sync.node.pacing.StreamTurns;
 import org.quillhouse.sync.node.replica.CatchUp;
 import org.quillhouse.sync.node.replica.CheckedBatch;
 import org.quillhouse.sync.node.replica.SenderChecksums;
@@ -45,6 +46,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   private static final int PAGES_AFTER_A_BLACKOUT = 24;
 
   private final Caller session;
+  private final StreamTurns streams;
   private final NodeContext context;
   private final Clock clock;
   private final SenderChecksums heldChecksums = new SenderChecksums();
@@ -74,9 +76,15 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   private boolean mayOfferOldEdits;
 
   /// It does nothing until it is told to load its story.
-  public NodeSubscriber(Request.Open open, Caller session, Stories stories, NodeContext context) {
+  public NodeSubscriber(
+      Request.Open open,
+      Caller session,
+      StreamTurns streams,
+      Stories stories,
+      NodeContext context) {
     super(open, session, stories, context);
     this.session = session;
+    this.streams = streams;
     this.context = context;
     this.clock = context.clock();
   }
@@ -178,7 +186,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
 
   @Override
   public boolean deliver(byte[] batch, List<Long> tags) {
-    return deliver(batch, tags, isAwaited());
+    return stream(new Reply.Edits(id(), batch, tags), isAwaited());
   }
 
   /// A guest saves its own laptops' keys by their votes, so their echo needs no packet of its own.
@@ -186,23 +194,23 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   @Override
   public boolean deliverFromOneAuthor(byte[] batch, List<Long> tags, Edit last) {
     boolean isEcho = last.end() <= lastVotedCount && last.author().equals(lastVoted);
-    return deliver(batch, tags, isAwaited() && !isEcho);
-  }
-
-  private boolean deliver(byte[] batch, List<Long> tags, boolean isNews) {
-    if (session.isBehind()) {
-      return false;
-    }
-    send(new Reply.Edits(id(), batch, tags), isNews);
-    return true;
+    return stream(new Reply.Edits(id(), batch, tags), isAwaited() && !isEcho);
   }
 
   @Override
   public boolean deliverPage(byte[] batch, List<Long> tags, Vote end) {
+    return stream(new ReplicationReply.SavedPage(id(), end, batch), isAwaited());
+  }
+
+  private boolean stream(Reply saved, boolean isNews) {
     if (session.isBehind()) {
       return false;
     }
-    send(new ReplicationReply.SavedPage(id(), end, batch), isAwaited());
+    byte[] reply = context.encode(saved);
+    if (!streams.mayPass(this, reply)) {
+      return streams.tryAdd(this, reply);
+    }
+    session.send(reply, isNews);
     return true;
   }
 
@@ -253,6 +261,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
 
   @Override
   void leave(ServedStory story) {
+    streams.discard(this);
     story.audience().remove(this);
     story.saver().forget(this);
     story.withPresence(presenceTable -> presenceTable.onLeft(this));

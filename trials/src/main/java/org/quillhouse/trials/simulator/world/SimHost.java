@@ -52,6 +52,9 @@ public final class SimHost {
   /// A larger packet from here to another node is lost, and holds up its connection.
   public int largestPacketToNodes = Integer.MAX_VALUE;
 
+  /// The most that each of its connections carries to another node.
+  public int bytesPerMilliToNodes = Integer.MAX_VALUE;
+
   /// Whether it stands for the code of the node that it dials, which lands a script's write.
   public boolean isPartOfNode;
 

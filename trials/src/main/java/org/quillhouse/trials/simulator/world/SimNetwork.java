@@ -24,7 +24,7 @@ public final class SimNetwork {
   final SeededRandom random;
 
   /// The kernel's send buffer. Only bytes beyond it count as queued.
-  final int bufferBytes;
+  public int bufferBytes;
 
   private final Map<String, SimHost> hosts = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();

@@ -48,6 +48,7 @@ public final class SimSocket implements Connection {
   private @Nullable Receiver receiver;
   private @Nullable Observer observer;
   private long outgoingBytes;
+  private long deferredBytes;
   private long lineFreeMicros;
   private long retryMicros = FIRST_RETRY_MICROS;
   private long giveUpMicros = Long.MAX_VALUE;
@@ -97,6 +98,7 @@ public final class SimSocket implements Connection {
           () -> process.run(this::sendWaiting));
     }
     deferred.add(message);
+    deferredBytes += message.length;
   }
 
   @Override
@@ -106,7 +108,7 @@ public final class SimSocket implements Connection {
 
   @Override
   public long queuedBytes() {
-    return Math.max(0, outgoingBytes - network.bufferBytes) + remote.clogBytes;
+    return Math.max(0, outgoingBytes - network.bufferBytes) + deferredBytes + remote.clogBytes;
   }
 
   @Override
@@ -157,6 +159,7 @@ public final class SimSocket implements Connection {
     while (!deferred.isEmpty()) {
       transmit(deferred.remove());
     }
+    deferredBytes = 0;
   }
 
   private void transmit(byte[] message) {
@@ -181,6 +184,9 @@ public final class SimSocket implements Connection {
     }
     long now = time.nowMicros();
     int bytesPerMilli = Math.min(process.host.bytesPerMilli, remote.bytesPerMilli);
+    if (!remote.isLaptop) {
+      bytesPerMilli = Math.min(bytesPerMilli, process.host.bytesPerMilliToNodes);
+    }
     lineFreeMicros = Math.max(lineFreeMicros, now) + bytes * EventQueue.MILLI / bytesPerMilli;
     // What is sent in one turn mostly travels together.
     Flight last = outgoing.peekLast();
