@@ -113,10 +113,12 @@ class SlowProcessorsTest {
   /// Each edit stands for sixteen, which is about what a laptop's window lets it send at once.
   @Test
   void twentyBacklogsDoNotHoldUpTheKeysOfAFewColleagues() {
-    cluster.offerWeight /= 16;
-    writeOffline(20, 1_000, 80);
-
-    returnWhileTyping(2);
+    for (int seed = 1; seed <= 20; seed++) {
+      startCluster(seed);
+      cluster.offerWeight /= 16;
+      writeOffline(20, 1_000, 80);
+      returnWhileTyping(2);
+    }
 
     assertThat(slowestKeyMillis)
         .as("the milliseconds that one of two colleagues waited")

@@ -15,6 +15,7 @@ public final class DelayWindow {
   private int mostPages;
   private final ArrayDeque<Long> sentAtMillis = new ArrayDeque<>(LEAST_PAGES);
   private int pages = LEAST_PAGES;
+  private long latestMillis = Long.MAX_VALUE;
   private long quickestMillis = Long.MAX_VALUE;
 
   public DelayWindow(int mostPages) {
@@ -31,6 +32,11 @@ public final class DelayWindow {
     return sentAtMillis.size() >= pages;
   }
 
+  /// Whether `onTheirWay` pages, of whatever sender, both fill it and may be delaying keystrokes.
+  boolean isCrowdedBy(int onTheirWay) {
+    return onTheirWay >= pages && latestMillis > QUEUED_MILLIS;
+  }
+
   public void onSent(long nowMillis) {
     sentAtMillis.add(nowMillis);
   }
@@ -39,6 +45,7 @@ public final class DelayWindow {
   public void onAnswered(long nowMillis) {
     if (!sentAtMillis.isEmpty()) {
       long millis = nowMillis - sentAtMillis.remove();
+      latestMillis = millis;
       quickestMillis = Math.min(quickestMillis, millis);
       // Where the round trip is short, so is the queue that fills the line.
       boolean isQueued = millis - quickestMillis > Math.min(QUEUED_MILLIS, quickestMillis + 1);

@@ -322,6 +322,10 @@ public final class AuthorProgress {
     pages.add(page);
   }
 
+  public int unsavedPages() {
+    return pages.size();
+  }
+
   /// The page that begins at the first unsaved step, if any does.
   @Nullable CheckedBatch nextPage() {
     return !pages.isEmpty() && pages.getFirst().from() == saved ? pages.getFirst() : null;
