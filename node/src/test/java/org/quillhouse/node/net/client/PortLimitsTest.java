@@ -147,6 +147,29 @@ final class PortLimitsTest {
   }
 
   @Test
+  void aLaptopWithTooMuchHalfSentIsToldSo() throws IOException {
+    listen(NO_HURRY_MILLIS);
+    Socket laptop = laptop();
+
+    laptop.getOutputStream().write(startOfFrame(900_000, 400_000));
+
+    assertThat(lastWordsTo(laptop)).contains(Limit.UNFINISHED_BYTES.refusal());
+    await(() -> port.unfinishedBytes() == 0);
+  }
+
+  @Test
+  void aLaptopWithTooMuchWaitingForTheCoreIsToldSo() throws IOException {
+    listen(NO_HURRY_MILLIS);
+    Socket laptop = laptop();
+    Quota intake = quotas.get(Limit.INTAKE_BYTES);
+    intake.add("others", intake.capacity());
+
+    laptop.getOutputStream().write(startOfFrame(100_000, 100_000));
+
+    assertThat(lastWordsTo(laptop)).contains(Limit.INTAKE_BYTES.refusal());
+  }
+
+  @Test
   void largeFramesThatAreHalfThereShareABound() throws IOException {
     listen(NO_HURRY_MILLIS);
     laptop().getOutputStream().write(startOfFrame(900_000, 200_000));
@@ -317,6 +340,10 @@ final class PortLimitsTest {
       head.append((char) in.readUnsignedByte());
     }
     return head.toString();
+  }
+
+  private static String lastWordsTo(Socket laptop) throws IOException {
+    return new String(laptop.getInputStream().readAllBytes(), US_ASCII);
   }
 
   private static byte[] startOfFrame(int length, int sent) {
