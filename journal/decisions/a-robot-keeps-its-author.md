@@ -41,4 +41,4 @@ The version stayed at 24 characters, where it had 60,003 after 3,000 writes. A w
 ## What it misses
 
 The cost is not steady. On a history that was built by hand, planning a write took 4.6 ms after 1,000 writes, 25 ms after 10,000 and 101 ms after 43,200, with the first-tier compiler alone.
-A third of that counts the steps for the PUT's condition, a quarter puts the text in order, and the rest is mostly the heads and sorting the field changes. A steady cost needs a node to keep the text's order between writes, which [it never does](../../ARCHITECTURE.md#decisions).
+A third of that counts the steps for the PUT's condition, a quarter puts the text in order, and the rest is mostly the heads and sorting the field changes. A steady cost needs a node to keep the text's order between writes, which [a later entry](summaries-between-writes.md) does.

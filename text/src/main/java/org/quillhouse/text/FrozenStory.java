@@ -1,9 +1,10 @@
 package org.quillhouse.text;
 
+import static org.quillhouse.text.VisiblePieces.BYTES_PER_PIECE;
+import static org.quillhouse.text.VisiblePieces.NO_KEY;
 import static org.quillhouse.text.edit.Preconditions.checkArgument;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +25,8 @@ import org.quillhouse.text.order.TreeWalk;
 /// One version of a history that no longer changes, such as a [History#frozen] one, from which a
 /// script's edits can be worked out. Unlike a [Replica], it keeps the order of only the visible
 /// text, so what has been deleted costs it one [TreeWalk] and nothing afterwards. It walks when it
-/// is first asked about a section. For one thread.
+/// is first asked about a section, unless a [KeptOrder] can tell. For one thread.
 public final class FrozenStory {
-  private static final int BYTES_PER_PIECE = 2 * Long.BYTES + Integer.BYTES;
-  private static final long NO_KEY = -1;
-
   private final History history;
   private final Version version;
   private final AuthorLogs logs;
@@ -55,7 +53,7 @@ public final class FrozenStory {
   }
 
   /// The authors' last steps that no stamp names. An edit that names them builds on the whole
-  /// version. O(spans).
+  /// version. O(authors), or O(spans) for an earlier version.
   public List<Id> heads() {
     return history.causalIndex.headsOf(logs);
   }
@@ -131,16 +129,22 @@ public final class FrozenStory {
   private VisiblePieces piecesOf(Section section) {
     if (walked == null || walked.section != section) {
       walked = null;
-      long walkBytes = TextSnapshot.of(history).bytesToWalk();
-      // A span makes a piece and cuts another, or cuts two. So does the end of each block of slots.
-      long mostPieces = 2L * history.spanCount() + (history.slotCount() >> Piece.BLOCK_BITS);
-      int capacity = 1 + (int) Math.min(tombstones().visibleCount(), mostPieces);
-      loan.accept(walkBytes + (long) BYTES_PER_PIECE * capacity);
-      var visible = new VisiblePieces(section, capacity);
-      TreeWalk.visit(logs, tombstones(), visible);
-      walked = visible;
+      VisiblePieces kept = KeptOrder.find(history, version, section);
+      walked = kept != null ? kept : walk(section);
     }
     return walked;
+  }
+
+  private VisiblePieces walk(Section section) {
+    long walkBytes = TextSnapshot.of(history).bytesToWalk();
+    // A span makes a piece and cuts another, or cuts two. So does the end of each block of slots.
+    long mostPieces = 2L * history.spanCount() + (history.slotCount() >> Piece.BLOCK_BITS);
+    int capacity = 1 + (int) Math.min(tombstones().visibleCount(), mostPieces);
+    loan.accept(walkBytes + (long) BYTES_PER_PIECE * capacity);
+    var visible = new VisiblePieces(section, capacity);
+    TreeWalk.visit(logs, tombstones(), visible);
+    KeptOrder.keep(history, version, visible);
+    return visible;
   }
 
   private Tombstones tombstones() {
@@ -158,66 +162,5 @@ public final class FrozenStory {
   private Id idOf(long key) {
     AuthorLog log = logOf(key);
     return new Id(log.author, log.step(key));
-  }
-
-  /// One section's visible pieces, from index 1. Index 0 stands for its root.
-  private static final class VisiblePieces implements TreeWalk.Visitor {
-    final Section section;
-    final long[] pieces;
-
-    /// The position after each.
-    final int[] ends;
-
-    /// For each, the next character if that descends from its last one. It may be deleted.
-    final long[] firstBelow;
-
-    int last;
-    private boolean inSection;
-
-    /// Whether the piece that was visited before is the one at `last`, and how deep it ends.
-    private boolean followsLast = true;
-
-    private int lastRightDepth;
-
-    VisiblePieces(Section section, int capacity) {
-      this.section = section;
-      pieces = new long[capacity];
-      ends = new int[capacity];
-      firstBelow = new long[capacity];
-      firstBelow[0] = NO_KEY;
-    }
-
-    @Override
-    public void begin(Section next) {
-      inSection = next == section;
-    }
-
-    @Override
-    public void visit(long piece, int rightDepth, int leftDepth) {
-      if (!inSection) {
-        return;
-      }
-      if (followsLast && rightDepth > lastRightDepth) {
-        firstBelow[last] = Piece.first(piece);
-      }
-      followsLast = !Piece.isDeleted(piece);
-      if (followsLast) {
-        last++;
-        pieces[last] = piece;
-        ends[last] = ends[last - 1] + Piece.length(piece);
-        firstBelow[last] = NO_KEY;
-        lastRightDepth = rightDepth + Piece.length(piece) - 1;
-      }
-    }
-
-    /// The first piece that ends at `position` or later.
-    int indexEndingAt(int position) {
-      int found = Arrays.binarySearch(ends, 0, last + 1, position);
-      return found < 0 ? -found - 1 : found;
-    }
-
-    long keyAt(int index, int position) {
-      return Piece.first(pieces[index]) + position - ends[index - 1];
-    }
   }
 }

@@ -72,7 +72,7 @@ public final class TextSnapshot {
     this.nonTextBytes = nonTextBytes;
   }
 
-  /// The story as it stands, for any thread to read. O(authors and non-text edits).
+  /// The story as it stands, for any thread to read. O(authors).
   public static TextSnapshot of(History history) {
     return new TextSnapshot(
         history.logs.frozenAt(AuthorLog::count),

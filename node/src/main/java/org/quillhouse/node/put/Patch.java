@@ -51,8 +51,7 @@ final class Patch implements ScriptWrite {
       return new Verdict.Done(log.count());
     } else if (!snapshot.version().covers(version) || snapshot.at(version).isEmpty()) {
       throw outOfDate("This story has had no such version.");
-    } else if (ownUnchanged != log.ownUnchanged()
-        || log.ownRecords().stream().anyMatch(it -> version.count(it.author()) < it.end())) {
+    } else if (ownUnchanged != log.ownUnchanged() || !log.hasOwnRecordsIn(version)) {
       throw outOfDate("This user has made another write since that version.");
     }
     if (plan.isEmpty()) {

@@ -96,7 +96,7 @@ final class TurnTaker {
   /// @return false if an earlier try had made it
   boolean create(StoryImport write) throws InterruptedException {
     History story = target.read();
-    var log = new WriteLog(part, write.author().user(), List.of(), cluster, _ -> List.of());
+    var log = WriteLog.of(new History(), part, write.author().user(), cluster, _ -> List.of());
     if (write.judge(story, log) instanceof Verdict.Done) {
       return false;
     }
@@ -231,7 +231,7 @@ final class TurnTaker {
   }
 
   private WriteLog logOf(History story, String user) throws InterruptedException {
-    return new WriteLog(part, user, story.fieldChanges(), cluster, target);
+    return WriteLog.of(story, part, user, cluster, target);
   }
 
   private static boolean isOver(Turn turn, History story, WriteLog log) {

@@ -43,6 +43,6 @@ public record WriteCounts(Ledgers ledgers, long cluster) implements WriteCount.S
       throws InterruptedException {
     // A part's first ledger has no write that changed nothing.
     TurnLedgers later = number -> number == 0 ? List.of() : turnsIn(part.ledgerOf(story, number));
-    return new WriteLog(part, user, fieldChanges, cluster, later);
+    return new WriteLog(part, user, WriteRecords.among(fieldChanges, part, user), cluster, later);
   }
 }

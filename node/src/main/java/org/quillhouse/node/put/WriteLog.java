@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.protocol.Protocol;
@@ -11,6 +12,8 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
 
 /// The writes that scripts have made to one [Part], as one user finds them. **Every write counts in
 /// the tag, even one that changes nothing**, so no earlier request can land after it.
@@ -24,7 +27,7 @@ import org.quillhouse.text.edit.Id;
 /// - Its user has no record since this ledger began. So the story shows which ledger can have a
 ///   user's latest write.
 ///
-/// Immutable, and made in O(field changes). See journal/decisions/every-write-counts.md.
+/// Immutable. See journal/decisions/every-write-counts.md.
 final class WriteLog {
   /// Each write reads its ledger five times, and each new ledger costs a step in the story.
   static final int TURNS_A_LEDGER = 256;
@@ -35,8 +38,7 @@ final class WriteLog {
   private final Part part;
   private final String user;
   private final long cluster;
-  private final List<Edit.Field> records = new ArrayList<>();
-  private final List<Edit.Field> ownRecords = new ArrayList<>();
+  private final WriteRecords records;
   private final int ledger;
 
   /// The ledger that was in use at the user's last record.
@@ -47,33 +49,25 @@ final class WriteLog {
   /// The user's, since their last record.
   private final List<Made> ownUnchanged = new ArrayList<>();
 
-  /// @param fieldChanges of a story that was read before this call
-  WriteLog(Part part, String user, List<Edit.Field> fieldChanges, long cluster, TurnLedgers ledgers)
+  /// @param records the user's, of a story that was read before this call
+  WriteLog(Part part, String user, WriteRecords records, long cluster, TurnLedgers ledgers)
       throws InterruptedException {
     this.part = part;
     this.user = user;
     this.cluster = cluster;
-    String newLedger = PutField.newLedger(part.spelled());
-    String prefix = PutField.recordPrefix(part.spelled());
-    int begun = 0;
-    int begunAtOwn = 0;
-    for (Edit.Field change : fieldChanges) {
-      if (change.name().equals(PutField.NAME) && change.value().equals(newLedger)) {
-        begun++;
-      } else if (change.name().equals(PutField.NAME) && change.value().startsWith(prefix)) {
-        records.add(change);
-        if (change.author().user().equals(user)) {
-          ownRecords.add(change);
-          begunAtOwn = begun;
-        }
-      }
-    }
-    ledger = begun;
-    ownLedger = begunAtOwn;
+    this.records = records;
+    ledger = records.ledger();
+    ownLedger = records.own().ledger();
     turns = ledgers.turnsIn(ledger);
     if (ownLedger > 0) {
       findOwnUnchanged(ownLedger == ledger ? turns : ledgers.turnsIn(ownLedger));
     }
+  }
+
+  /// The log of a story that was read before this call.
+  static WriteLog of(History story, Part part, String user, long cluster, TurnLedgers ledgers)
+      throws InterruptedException {
+    return new WriteLog(part, user, WriteRecords.in(story, part, user), cluster, ledgers);
   }
 
   int ledger() {
@@ -86,8 +80,8 @@ final class WriteLog {
 
   WriteCount count() {
     long unchanged =
-        unchangedIn(turns).stream().filter(it -> it.records() == records.size()).count();
-    return new WriteCount(records.size(), (int) unchanged);
+        unchangedIn(turns).stream().filter(it -> it.records() == records.all().count()).count();
+    return new WriteCount(records.all().count(), (int) unchanged);
   }
 
   /// The user's latest write.
@@ -95,11 +89,9 @@ final class WriteLog {
     if (!ownUnchanged.isEmpty()) {
       return Optional.of(ownUnchanged.getLast());
     }
-    return ownRecords.reversed().stream()
-        .findFirst()
-        .map(it ->
-            new Made(
-                WriteRecord.parse(part, it.value()), new WriteCount(records.indexOf(it) + 1, 0)));
+    var count = new WriteCount(records.own().place(), 0);
+    return Optional.ofNullable(records.own().record())
+        .map(it -> new Made(WriteRecord.parse(part, it.value()), count));
   }
 
   /// The user's latest write, if this very request made it.
@@ -107,8 +99,9 @@ final class WriteLog {
     return latest().filter(it -> it.record().equals(request));
   }
 
-  List<Edit.Field> ownRecords() {
-    return List.copyOf(ownRecords);
+  /// Whether `version` has all of the user's records.
+  boolean hasOwnRecordsIn(Version version) {
+    return version.covers(records.ownEnds());
   }
 
   /// How many writes the user has made since their last record. No version of the story shows them.
@@ -122,7 +115,12 @@ final class WriteLog {
         ? Optional.empty()
         : Optional.of(
             new Turn.Unchanged(
-                cluster, records.size(), ownRecords.size(), write.request(), write.text(), user));
+                cluster,
+                records.all().count(),
+                records.own().count(),
+                write.request(),
+                write.text(),
+                user));
   }
 
   /// The transaction that records it otherwise.
@@ -161,8 +159,7 @@ final class WriteLog {
   CausalStamp nextStamp(Author author, long epochSeconds) {
     return new CausalStamp(
         epochSeconds,
-        records.reversed().stream()
-            .limit(1)
+        Stream.ofNullable(records.all().record())
             .filter(it -> !it.author().equals(author))
             .map(it -> new Id(it.author(), it.number()))
             .toList());
@@ -178,7 +175,7 @@ final class WriteLog {
       count =
           (turn.records() == count.recorded() ? count : new WriteCount(turn.records(), 0))
               .afterUnchanged();
-      if (turn.user().equals(user) && turn.ownRecords() == ownRecords.size()) {
+      if (turn.user().equals(user) && turn.ownRecords() == records.own().count()) {
         ownUnchanged.add(new Made(new WriteRecord(part, turn.request(), turn.text()), count));
       }
     }

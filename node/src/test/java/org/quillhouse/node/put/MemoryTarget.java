@@ -62,7 +62,7 @@ final class MemoryTarget {
 
   WriteLog logOf(Part part, String user, History found, Calls calls) {
     try {
-      return new WriteLog(part, user, found.fieldChanges(), CLUSTER, new Through(part, calls));
+      return WriteLog.of(found, part, user, CLUSTER, new Through(part, calls));
     } catch (InterruptedException e) {
       throw new AssertionError(e);
     }

@@ -3,6 +3,7 @@ package org.quillhouse.text.history;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
@@ -194,11 +195,30 @@ public final class CausalIndex {
     return new CausalStamp(epochSeconds, saw);
   }
 
-  /// The last step of each log in `version` that none of the stamps in it names. O(spans).
+  /// The last step of each log in `version` that none of the stamps in it names. O(authors) if no
+  /// later stamp names any step, and otherwise O(spans).
   ///
   /// @param version this story's logs, each cut short or whole
   public List<Id> headsOf(AuthorLogs version) {
     var named = new int[version.size()];
+    if (version.stream().anyMatch(this::isFollowedByAStampThatNames)) {
+      findNamedIn(version, named);
+    } else {
+      Arrays.setAll(named, i -> i * STRIDE < latest.length ? latest[i * STRIDE + NAMED] : 0);
+    }
+    return version.stream()
+        .filter(log -> named[log.index] < log.count())
+        .map(log -> new Id(log.author, log.count() - 1))
+        .toList();
+  }
+
+  private boolean isFollowedByAStampThatNames(AuthorLog cut) {
+    AuthorLog whole = logs.get(cut.index);
+    return IntStream.range(cut.spanCount(), whole.spanCount())
+        .anyMatch(span -> whole.opensBurst(span) && !stamp(whole.burst(span)).saw().isEmpty());
+  }
+
+  private void findNamedIn(AuthorLogs version, int[] named) {
     for (int index = 0; index < version.size(); index++) {
       AuthorLog log = version.get(index);
       for (int span = 0; span < log.spanCount(); span++) {
@@ -210,10 +230,6 @@ public final class CausalIndex {
         }
       }
     }
-    return version.stream()
-        .filter(log -> named[log.index] < log.count())
-        .map(log -> new Id(log.author, log.count() - 1))
-        .toList();
   }
 
   /// A burst leaves the frontier once any of its steps is named, but its author may go on typing.

@@ -40,6 +40,7 @@ public final class History implements KnownSteps {
   public final CausalIndex causalIndex;
   public final NonTextEdits nonTextEdits;
   private ObjIntConsumer<AuthorLog> onGrowth = (_, _) -> {};
+  private @Nullable Summaries summaries;
   private int arrivals;
   private long steps;
   private long weight;
@@ -54,13 +55,14 @@ public final class History implements KnownSteps {
     logs = other.logs.frozen();
     causalIndex = new CausalIndex(other.causalIndex, logs);
     nonTextEdits = other.nonTextEdits.copy();
+    summaries = other.summaries();
     arrivals = other.arrivals;
     steps = other.steps;
     weight = other.weight;
   }
 
   /// This history as it stands, for one other thread to read while this one grows. It shares the
-  /// arrays, so nothing may be added to it. O(authors and non-text edits).
+  /// arrays, so nothing may be added to it. O(authors and fields).
   public History frozen() {
     return new History(this);
   }
@@ -70,6 +72,15 @@ public final class History implements KnownSteps {
   public void thaw() {
     logs.thaw();
     causalIndex.thaw();
+    nonTextEdits.thaw();
+    summaries = null;
+  }
+
+  public Summaries summaries() {
+    if (summaries == null) {
+      summaries = new Summaries();
+    }
+    return summaries;
   }
 
   /// The history of standalone `batches`, which must apply in the order given.

@@ -1,6 +1,6 @@
 package org.quillhouse.text.history;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -25,7 +25,12 @@ public final class NonTextEdits {
   private static final int OBJECTS_BYTES = 240;
   private static final int SEEN_BYTES = 80;
 
-  private final List<TimedEdit> all = new ArrayList<>();
+  private static final TimedEdit[] NONE = {};
+
+  /// In the order of their arrival. It is only appended to, so frozen copies share it.
+  private TimedEdit[] byArrival = NONE;
+
+  private int size;
   private final Map<String, TimedEdit> winners = new TreeMap<>();
   private long sizeBytes;
 
@@ -41,14 +46,29 @@ public final class NonTextEdits {
 
   NonTextEdits copy() {
     var copy = new NonTextEdits();
-    copy.all.addAll(all);
+    copy.byArrival = byArrival;
+    copy.size = size;
     copy.sizeBytes = sizeBytes;
     copy.winners.putAll(winners);
     return copy;
   }
 
-  int size() {
-    return all.size();
+  /// See [History#thaw].
+  void thaw() {
+    byArrival = Arrays.copyOf(byArrival, size);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /// Of the two that arrived at these indexes, the earlier is the less.
+  public int compare(int index, int other) {
+    return EARLIEST_FIRST.compare(byArrival[index], byArrival[other]);
+  }
+
+  private List<TimedEdit> all() {
+    return Arrays.asList(byArrival).subList(0, size);
   }
 
   /// About the memory that they all take. [#frozen] keeps that alive.
@@ -56,13 +76,17 @@ public final class NonTextEdits {
     return sizeBytes;
   }
 
-  Edit get(int index) {
-    return all.get(index).edit();
+  /// @param index in the order of their arrival
+  public Edit get(int index) {
+    return byArrival[index].edit();
   }
 
   void add(Edit edit, int lamport) {
     var timed = new TimedEdit(edit, lamport);
-    all.add(timed);
+    if (size == byArrival.length) {
+      byArrival = Arrays.copyOf(byArrival, size + size / 2 + 4);
+    }
+    byArrival[size++] = timed;
     sizeBytes += bytesToKeep(edit);
     if (edit instanceof Edit.Field field) {
       winners.merge(field.name(), timed, BinaryOperator.maxBy(EARLIEST_FIRST));
@@ -81,12 +105,12 @@ public final class NonTextEdits {
   }
 
   List<Edit> signOffs() {
-    return all.stream().map(TimedEdit::edit).filter(Edit.SignOff.class::isInstance).toList();
+    return all().stream().map(TimedEdit::edit).filter(Edit.SignOff.class::isInstance).toList();
   }
 
   /// In the order of their arrival.
   public List<Edit.Annotation> annotations() {
-    return annotationsAmong(all);
+    return annotationsAmong(all());
   }
 
   private static List<Edit.Annotation> annotationsAmong(List<TimedEdit> edits) {
@@ -98,12 +122,12 @@ public final class NonTextEdits {
   }
 
   List<Edit.Field> fieldChanges() {
-    return fieldChangesAmong(all);
+    return fieldChangesAmong(all());
   }
 
   /// The edits as they are now, to be sorted later and on any thread.
   public Frozen frozen() {
-    return new Frozen(new ArrayList<>(all));
+    return new Frozen(all());
   }
 
   public static final class Frozen {

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
@@ -28,12 +29,40 @@ public final class SectionSteps {
     byte[] sections = {};
   }
 
+  /// All that has been counted.
+  private record Counts(List<Counted> byAuthor, long[] totals) {
+    Counts() {
+      this(new ArrayList<>(), new long[Section.COUNT]);
+    }
+
+    boolean areWithin(AuthorLogs logs) {
+      return byAuthor.size() <= logs.size()
+          && IntStream.range(0, byAuthor.size())
+              .allMatch(index -> byAuthor.get(index).steps <= logs.get(index).count());
+    }
+  }
+
   private final AuthorLogs logs;
-  private final List<Counted> counted = new ArrayList<>();
-  private final long[] totals = new long[Section.COUNT];
+  private final List<Counted> counted;
+  private final long[] totals;
 
   public SectionSteps(History history) {
+    this(history, new Counts());
+  }
+
+  private SectionSteps(History history, Counts counts) {
     logs = history.logs;
+    counted = counts.byAuthor();
+    totals = counts.totals();
+  }
+
+  /// The steps in all of `sections`. It goes on from the counts among the history's [Summaries].
+  public static long countIn(History history, Set<Section> sections) {
+    Counts kept = history.summaries().take(Counts.class, Section.class);
+    Counts counts = kept != null && kept.areWithin(history.logs) ? kept : new Counts();
+    long steps = sections.stream().mapToLong(new SectionSteps(history, counts)::in).sum();
+    history.summaries().keep(counts, Section.class);
+    return steps;
   }
 
   public long in(Section section) {

@@ -111,7 +111,6 @@ class HeavyStoryPutTest {
   }
 
   @Test
-  @KnownBug("the memory that a write takes")
   void aRobotsWriteCostsNoMoreLateInTheNight() {
     story.insert(mallory, 0, "Dead: 100000", 0);
     long early = bytesForAWriteAfter(1_000);
@@ -119,6 +118,27 @@ class HeavyStoryPutTest {
     assertThat(bytesForAWriteAfter(20_000))
         .as("the memory that a write takes")
         .isLessThan(2 * early);
+  }
+
+  @Test
+  @KnownBug("the memory that a PATCH takes")
+  void norDoesItsPatch() {
+    story.insert(mallory, 0, "Dead: 100000", 0);
+    long early = bytesForAPatchAfter(1_000);
+
+    assertThat(bytesForAPatchAfter(20_000))
+        .as("the memory that a PATCH takes")
+        .isLessThan(2 * early);
+  }
+
+  private long bytesForAPatchAfter(int more) {
+    bytesForAWriteAfter(more);
+    String version = VersionName.of(story.history().version());
+    var body = new PatchBody(version, List.of(new Splice(6, 6, "999997")));
+    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = thread.getCurrentThreadAllocatedBytes();
+    write("Dead: 999997", planner -> new Patch(body, planner));
+    return thread.getCurrentThreadAllocatedBytes() - before;
   }
 
   private long bytesForAWriteAfter(int more) {
@@ -129,8 +149,9 @@ class HeavyStoryPutTest {
     }
     put("Dead: 999998");
     var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    Conditions read = conditionsOfAReader();
     long before = thread.getCurrentThreadAllocatedBytes();
-    put("Dead: 999999");
+    put("Dead: 999999", read);
     return thread.getCurrentThreadAllocatedBytes() - before;
   }
 
@@ -146,8 +167,15 @@ class HeavyStoryPutTest {
   }
 
   private void put(String wanted) {
+    put(wanted, conditionsOfAReader());
+  }
+
+  private Conditions conditionsOfAReader() {
     WriteCount count = WriteCount.inStoryAlone(Section.BODY, story.history().fieldChanges());
-    var conditions = new Conditions(List.of(count.tag(TextHash.sha256(story.text()))), List.of());
+    return new Conditions(List.of(count.tag(TextHash.sha256(story.text()))), List.of());
+  }
+
+  private void put(String wanted, Conditions conditions) {
     write(wanted, planner -> new Replacement(Section.BODY, wanted, conditions, false, planner));
   }
 

@@ -10,8 +10,7 @@ final class Plans {
 
   static List<Edit> of(ScriptWrite write, History story) {
     try {
-      var log =
-          new WriteLog(Part.BODY, write.author().user(), story.fieldChanges(), 0, _ -> List.of());
+      var log = WriteLog.of(story, Part.BODY, write.author().user(), 0, _ -> List.of());
       return ((ScriptWrite.Verdict.Change) write.judge(story, log)).plan();
     } catch (InterruptedException e) {
       throw new AssertionError(e);

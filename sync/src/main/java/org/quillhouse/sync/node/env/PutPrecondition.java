@@ -29,8 +29,7 @@ public record PutPrecondition(Set<Section> sections, long steps, LossStamp loss)
   private static final PutPrecondition NONE = new PutPrecondition(Set.of(), 0, LossStamp.NONE);
 
   public static PutPrecondition on(Set<Section> sections, History story, LossStamp loss) {
-    return new PutPrecondition(
-        sections, sections.stream().mapToLong(new SectionSteps(story)::in).sum(), loss);
+    return new PutPrecondition(sections, SectionSteps.countIn(story, sections), loss);
   }
 
   /// Empty unless the edit opens a write.
