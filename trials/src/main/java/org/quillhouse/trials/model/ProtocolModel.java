@@ -1338,9 +1338,7 @@ final class ProtocolModel {
       state.original = state.nodes[node];
       state.original.restart();
       state.reboots.originalSawD =
-          scenario.has(WITNESSES)
-              && IntStream.of(A, B, D)
-                  .allMatch(it -> state.nodes[it].complete && state.nodes[it].placement == 1);
+          scenario.has(WITNESSES) && state.original.placement == 1 && state.nodes[D].complete;
     }
     state.nodes[node] = disk;
     forgetRecord(state, node);

@@ -47,7 +47,8 @@ final class RebootState {
   /// Whether C has died for good.
   boolean isCDead;
 
-  /// For `PUT_BACK`: whether D was complete when the original disk was taken out.
+  /// For `PUT_BACK`: whether the original disk had the move, and D was complete, when it was taken
+  /// out. The third home need not have heard of either.
   boolean originalSawD;
 
   /// The home that has asked to be covered, as a set, and those that have answered it.

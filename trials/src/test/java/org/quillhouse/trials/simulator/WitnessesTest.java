@@ -74,6 +74,47 @@ class WitnessesTest {
     assertThat(scene.read(a)).isEqualTo("guilty");
   }
 
+  /// The newcomer's own pair has `a` in it, and `a` loses its disk.
+  @Test
+  void norDoesOneBeforeANewcomerHasHeardThatItMayJoin() {
+    saveWithoutB();
+    scene.pass(2_000);
+    scene.world.cluster.assign(ScriptedWorld.SHARDS.of(STORY), besideC.member);
+    scene.join(besideC, c);
+    besideC.process().orElseThrow().pause();
+    List.of(a, b, c).forEach(home -> nodeOf(home).learn(scene.granted()));
+    scene.pass(100);
+
+    scene.reboot(scene.world.cluster.servers());
+    scene.restartWith(a, new DurableState());
+    scene.pass(5_000);
+
+    assertThat(scene.read(b)).isEqualTo("guilty");
+  }
+
+  /// `a` has had no time to see either newcomer complete.
+  @ParameterizedTest(name = "it costs the second newcomer: {0}")
+  @ValueSource(booleans = {false, true})
+  void norDoesOneAfterTwoMovesInARow(boolean costsTheSecond) {
+    saveWithoutB();
+    scene.pass(2_000);
+    for (SimServer leaving : List.of(c, b)) {
+      SimServer newcomer = scene.spareBeside(leaving);
+      scene.world.cluster.assign(ScriptedWorld.SHARDS.of(STORY), newcomer.member);
+      scene.join(newcomer, leaving);
+      scene.cut(a, besideC);
+      assertThat(scene.awaitInSync(newcomer, 5_000)).isTrue();
+    }
+    scene.pass(100);
+
+    scene.partition();
+    scene.reboot(scene.world.cluster.servers());
+    (costsTheSecond ? besideB : besideC).crash(true);
+    scene.pass(5_000);
+
+    assertThat(scene.read(a)).isEqualTo("guilty");
+  }
+
   @Test
   void norDoesOneThatTakesTheSwitchesFirst() {
     saveWithoutB();

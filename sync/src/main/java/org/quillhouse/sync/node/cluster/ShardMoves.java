@@ -53,6 +53,7 @@ final class ShardMoves {
   /// number.
   private final Map<String, Placement> rivalTakenBy = new HashMap<>();
 
+  private List<String> fellowsToBe = List.of();
   private long rivalSeenAtMillis;
   private long proposeAtMillis;
   private long handOverAtMillis;
@@ -77,6 +78,7 @@ final class ShardMoves {
     handingOver.clear();
     rivals.clear();
     rivalTakenBy.clear();
+    fellowsToBe = List.of();
     proposeAtMillis = 0;
     handOverAtMillis = 0;
     rejoinByMillis = Long.MAX_VALUE;
@@ -110,8 +112,16 @@ final class ShardMoves {
       proposeAtMillis = context.clock().nowMillis() + REPEAT_MILLIS;
       Placement next = present.replace(leaving, context.name());
       shard.joining.ask(next.number(), !shard.isStored());
+      // The power may fail after the grant, and before this node has heard of it.
+      fellowsToBe = next.names().stream().filter(it -> !it.equals(context.name())).toList();
+      cluster.witnesses().onNewFellows(fellowsToBe);
       commit.after(() -> placementStore.compareAndSet(present, next, cluster::learn));
     }
+  }
+
+  /// The other two homes of the placement that this node has asked for, or else nobody.
+  List<String> fellowsToBe() {
+    return fellowsToBe;
   }
 
   /// Another placement has this one's number, which only a ZooKeeper that lost its data can cause.

@@ -185,8 +185,8 @@ public final class Witnesses {
     }
   }
 
-  /// A shard now has these other homes. Their pair goes to the disk with the placement, since a
-  /// power cut may come before the next review.
+  /// A shard now has these other homes, or will if this node may join it. Their pair goes to the
+  /// disk with the placement, since a power cut may come before the next review.
   void onNewFellows(List<String> fellows) {
     WitnessList extended = choiceAmong(this::isAnswering).extend(present(), List.of(fellows));
     if (isOn && !extended.equals(present()) && isVerified()) {
@@ -249,8 +249,11 @@ public final class Witnesses {
   /// shard counts until it has been handed over, since the newcomer may need this node as a source.
   private List<List<String>> setsOfFellows() {
     return cluster.shards().all().stream()
-        .filter(it -> it.isHome() || (it.homes().wasLastReplaced() && it.isStored()))
-        .map(Shard::otherHomes)
+        .map(it ->
+            it.isHome() || (it.homes().wasLastReplaced() && it.isStored())
+                ? it.otherHomes()
+                : it.moves.fellowsToBe())
+        .filter(homes -> !homes.isEmpty())
         .distinct()
         .map(homes -> homes.stream().sorted().toList())
         .distinct()
