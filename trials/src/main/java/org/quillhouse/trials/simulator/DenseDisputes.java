@@ -151,6 +151,8 @@ final class DenseDisputes {
 
   private void perform(Act act, SimServer server) {
     world.time.note(() -> "ACT " + act + ", with " + server);
+    losses.failures.add(
+        act == Act.CUT || act == Act.CRASH || act == Act.BLACKOUT || act == Act.STICK_DISK ? 1 : 0);
     switch (act) {
       case CUT -> changeNetwork(server);
       case FORGE -> forge();
@@ -171,7 +173,11 @@ final class DenseDisputes {
       }
       case BLACKOUT ->
           cluster.servers().stream().filter(_ -> !random.oneIn(5)).forEach(it -> crash(it, 500));
-      case CRASH_AFTER_WRITE -> server.afterNextWrite(() -> crash(server, 3_000));
+      case CRASH_AFTER_WRITE ->
+          server.afterNextWrite(() -> {
+            losses.failures.add(1);
+            crash(server, 3_000);
+          });
       case BACK_UP -> homes().stream().filter(_ -> random.nextBoolean()).forEach(this::backUp);
       case STICK_DISK -> {
         server.diskIsStuck = true;
@@ -279,6 +285,7 @@ final class DenseDisputes {
       }
     }
     forger.leave();
+    losses.failures.add(1);
     boolean isBlackout = random.nextBoolean();
     cluster.servers().stream()
         .filter(it -> isBlackout || it == victim || random.nextBoolean())
@@ -325,6 +332,7 @@ final class DenseDisputes {
   }
 
   private void loseDisk(SimServer server, DurableState backup) {
+    losses.failures.add(1);
     if (losses.claim(server)) {
       boolean hasStory = !server.durableState().read(DiskLayout.storyPrefix(STORY)).isEmpty();
       if (hasStory && random.oneIn(6)) {

@@ -145,7 +145,7 @@ final class DenseWrites {
       case TYPE -> type(server);
       case CUT -> isolate(server);
       case MEND -> mend();
-      case CRASH -> server.crash(random.oneIn(3));
+      case CRASH -> crash(server);
       case START ->
           cluster.servers().stream().filter(_ -> !random.oneIn(3)).forEach(SimServer::start);
       case BLACKOUT -> blackOut();
@@ -213,7 +213,7 @@ final class DenseWrites {
       pass(random.scaled(1, 1_000));
     }
     switch (random.nextInt(4)) {
-      case 0 -> server.crash(random.oneIn(3));
+      case 0 -> crash(server);
       case 1 -> blackOut();
       default -> {}
     }
@@ -308,7 +308,13 @@ final class DenseWrites {
     }
   }
 
+  private void crash(SimServer server) {
+    losses.failures.add(1);
+    server.crash(random.oneIn(3));
+  }
+
   private void blackOut() {
+    losses.failures.add(1);
     boolean isPowerCut = random.nextBoolean();
     cluster.servers().stream().filter(_ -> !random.oneIn(6)).forEach(it -> it.crash(isPowerCut));
     if (random.nextBoolean()) {
@@ -320,6 +326,7 @@ final class DenseWrites {
 
   private void wipe(SimServer server) {
     if (losses.claim(server)) {
+      losses.failures.add(1);
       DurableState backup = backups.remove(server);
       if (backup == null) {
         losses.wipe(server);
@@ -344,6 +351,7 @@ final class DenseWrites {
   }
 
   private void isolate(SimServer server) {
+    losses.failures.add(1);
     var others = cluster.servers().stream().filter(it -> it != server).map(it -> it.host).toList();
     for (var cut :
         List.of(

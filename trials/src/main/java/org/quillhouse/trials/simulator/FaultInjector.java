@@ -2,11 +2,12 @@ package org.quillhouse.trials.simulator;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.laptop.LaptopMachine;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.cluster.WitnessStatus;
 import org.quillhouse.trials.simulator.actors.ClonedLaptop;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimCluster;
@@ -46,7 +48,14 @@ final class FaultInjector {
   private final List<SimUser> users;
   private final HostileClient hostileClient;
   private final DiskLosses losses;
-  private final Set<Runnable> repairs = new LinkedHashSet<>();
+  private final OverlappingFailures failures;
+
+  /// Each with the failure that it belongs to, if it does.
+  private final Map<Runnable, Optional<Object>> repairs = new LinkedHashMap<>();
+
+  /// The failure that is being caused or repaired just now.
+  private Optional<Object> failure = Optional.empty();
+
   private final boolean readsAfterRepairs;
   private int addedNodes;
   private boolean over;
@@ -56,6 +65,7 @@ final class FaultInjector {
     this.users = users;
     this.hostileClient = hostileClient;
     this.losses = losses;
+    failures = losses.failures;
     time = world.time;
     cluster = world.cluster;
     random = world.random.fork();
@@ -70,7 +80,7 @@ final class FaultInjector {
         () -> {
           if (!over) {
             if (repairs.isEmpty() || !world.shape.isAimed()) {
-              cause(random.pick(world.shape.faults()));
+              causeIfAllowed(random.pick(world.shape.faults()));
             }
             start();
           }
@@ -85,7 +95,28 @@ final class FaultInjector {
   void heal() {
     time.note(() -> "ALL IS HEALED");
     over = true;
-    List.copyOf(repairs).forEach(this::repair);
+    List.copyOf(repairs.keySet()).forEach(this::repair);
+  }
+
+  private void causeIfAllowed(FaultKind fault) {
+    int count = OverlappingFailures.failuresIn(fault);
+    if (count == 0) {
+      cause(fault);
+    } else if (!world.hasOneFailureAtATime || failures.areAllOver()) {
+      fail(count, () -> cause(fault));
+    }
+  }
+
+  private void fail(int count, Runnable cause) {
+    failures.add(count);
+    asPartOf(Optional.of(new Object()), cause);
+  }
+
+  private void asPartOf(Optional<Object> whole, Runnable step) {
+    Optional<Object> before = failure;
+    failure = whole;
+    step.run();
+    failure = before;
   }
 
   private void cause(FaultKind fault) {
@@ -132,7 +163,7 @@ final class FaultInjector {
         later(() -> host.clogBytes = 0);
       }
       case NODE_CRASH -> crash(server);
-      case CRASH_AFTER_WRITE -> server.afterNextWrite(() -> crash(server));
+      case CRASH_AFTER_WRITE -> server.afterNextWrite(() -> fail(1, () -> crash(server)));
       case BLACKOUT ->
           cluster.servers().stream().filter(_ -> !random.oneIn(5)).forEach(this::crash);
       case NODE_PAUSE -> server.process().ifPresent(this::pause);
@@ -214,7 +245,8 @@ final class FaultInjector {
                 .filter(this::isClosed)
                 .findFirst()
                 .orElse(random.oneIn(3) ? story : RunShape.UNOPENED_STORY);
-        cluster.onNextGrant(cluster.shards.of(moved), placement -> forgetMove(moved, placement));
+        cluster.onNextGrant(
+            cluster.shards.of(moved), placement -> fail(2, () -> forgetMove(moved, placement)));
         move(moved, rack);
       }
       case LONE_WITNESS -> leaveOneWitness(story);
@@ -452,6 +484,9 @@ final class FaultInjector {
     if (over || cluster.servers().size() < 2 * Placement.HOMES || !losses.claim(victim)) {
       return;
     }
+    // Without witnesses no protocol can tell the others from snapshots, so the loss counts by
+    // itself.
+    failures.add(cluster.servers().stream().anyMatch(this::lacksWitnesses) ? 1 : 0);
     for (SimServer server : cluster.servers()) {
       server.crash(true);
       soon(server::start);
@@ -465,6 +500,10 @@ final class FaultInjector {
       }
     }
     soon(() -> readNowAndThen(story, cluster.servers()));
+  }
+
+  private boolean lacksWitnesses(SimServer server) {
+    return server.node().filter(it -> it.witnessStatus() != WitnessStatus.READY).isPresent();
   }
 
   private void restoreSnapshotUnseen(
@@ -485,21 +524,23 @@ final class FaultInjector {
     if (!loseDisk(refilled, refilled.durableState().copy())) {
       return;
     }
-    refilled.afterNextWrite(() -> {
-      refilled.readsHang = !over;
-      // A refill asks for its cover after 3 s.
-      after(
-          random.nextInt(3_200, 4_500),
-          () -> {
-            if (refilled.facts().isCovered(cluster.shards.of(story))) {
-              world.coverage.count("disk: a crash during a covered refill");
-              crash(aimAt(story));
-            }
-            refilled.readsHang = false;
-            refilled.crash(false);
-            refilled.start();
-          });
-    });
+    refilled.afterNextWrite(() -> fail(1, () -> hangAndRestart(refilled, story)));
+  }
+
+  private void hangAndRestart(SimServer refilled, String story) {
+    refilled.readsHang = !over;
+    // A refill asks for its cover after 3 s.
+    after(
+        random.nextInt(3_200, 4_500),
+        () -> {
+          if (refilled.facts().isCovered(cluster.shards.of(story))) {
+            world.coverage.count("disk: a crash during a covered refill");
+            crash(aimAt(story));
+          }
+          refilled.readsHang = false;
+          refilled.crash(false);
+          refilled.start();
+        });
   }
 
   private void loseTwoDisks(SimServer one, SimServer other) {
@@ -685,7 +726,9 @@ final class FaultInjector {
   }
 
   private void after(int millis, Runnable repair) {
-    repairs.add(repair);
+    if (repairs.putIfAbsent(repair, failure) == null) {
+      failure.ifPresent(failures::onRepairDue);
+    }
     time.after(
         millis * EventQueue.MILLI,
         () -> {
@@ -696,8 +739,10 @@ final class FaultInjector {
   }
 
   private void repair(Runnable repair) {
-    if (repairs.remove(repair)) {
-      repair.run();
+    Optional<Object> whole = repairs.remove(repair);
+    if (whole != null) {
+      asPartOf(whole, repair);
+      whole.ifPresent(failures::onRepaired);
       if (readsAfterRepairs) {
         IntStream.range(0, 3).forEach(_ -> readSoon());
       }

@@ -23,9 +23,11 @@ import org.quillhouse.trials.simulator.actors.World;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.world.EventQueue;
 import org.quillhouse.trials.simulator.world.FaultKind;
+import org.quillhouse.trials.simulator.world.Violation;
 
 /// Does what the runbook says for a shard that has stopped, once every fault is healed. It comes
-/// only for a [Cause], so a shard that has stopped for any other reason fails the run.
+/// only for a [Cause], and after [OverlappingFailures], so a shard that has stopped for any other
+/// reason fails the run.
 final class Operator {
   /// A shard that is merely moving or refilling has changed by then.
   private static final long WATCH_MICROS = 3 * EventQueue.SECOND;
@@ -107,6 +109,7 @@ final class Operator {
         world.time.note(() -> "THE OPERATOR SEES " + describe(placement.shard()) + ": " + cause);
         if (cause.isPresent()) {
           world.coverage.count(cause.get().coverageKey);
+          requireTwoFailures(placement.shard());
           helped.set(placement.shard());
           toTrust.addAll(current);
           if (current.isEmpty()) {
@@ -121,6 +124,12 @@ final class Operator {
     }
     toTrust.forEach(server -> server.node().ifPresent(Node::trustCopy));
     return helped;
+  }
+
+  private void requireTwoFailures(int shard) {
+    Violation.unless(
+        losses.failures.sinceWhole(shard) > 1,
+        () -> "one failure needs an operator: " + describe(shard));
   }
 
   /// The states of the shard's homes and of its former home, for a report.
@@ -149,6 +158,7 @@ final class Operator {
         for (int shard = 0; shard < cluster.shards.count(); shard++) {
           List<SimServer> involved = withFormerHome(placementOf(shard)).toList();
           if (involved.contains(server) && involved.stream().anyMatch(SimServer::isGone)) {
+            requireTwoFailures(shard);
             helped.set(shard);
             list.pairs().stream()
                 .filter(pair -> pair.stream().allMatch(this::isGone))
@@ -192,6 +202,14 @@ final class Operator {
             .filter(it -> !it.isEmpty())
             .map(it -> " without its witnesses " + it)
             .orElse("")
+        + (statusOf(server, shard).filter(ShardStatus::copied).isPresent() && !hasWitnesses(server)
+            ? " uncleared"
+            : "")
+        + (server.facts().proposed(shard) == placement.since(server.name())
+                && server.facts().proposed(shard) > 0
+                && !server.facts().proposedEmpty(shard)
+            ? " rejoined"
+            : "")
         + (server.neverComplete.contains(shard) ? " never complete" : "")
         + (losses.lostBy(shard).contains(server) ? " lost" : "");
   }

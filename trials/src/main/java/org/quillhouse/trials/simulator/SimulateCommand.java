@@ -53,6 +53,14 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Runs scenes of one story with scripts' writes, typing and an archiving.")
   private boolean writes;
 
+  /// Shows that one failure needs no operator, which ordinary seeds hardly try, since their
+  /// failures overlap. It is off because it mixes no failures. Turn it on after changing the rules
+  /// for moves or reboots. The counts are in journal/decisions/one-failure-at-a-time.md.
+  @Option(
+      names = "--single-failures",
+      description = "Runs scenes in which shards move, and no two failures overlap.")
+  private boolean singleFailures;
+
   /// Gets to the end of a staged fault far more often than ordinary seeds do. It is off because it
   /// mixes no faults. Turn it on after changing the rules that this fault tries. The gains are in
   /// journal/decisions/aimed-runs.md.
@@ -92,6 +100,8 @@ public final class SimulateCommand implements Callable<Integer> {
       return Simulation.runAimed(faultNamed(aim), one, notes);
     } else if (writes) {
       return Simulation.runWrites(one, notes);
+    } else if (singleFailures) {
+      return Simulation.runSingleFailures(one, notes);
     }
     return disputes ? Simulation.runDisputes(one, notes) : Simulation.run(one, notes);
   }
@@ -132,7 +142,7 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private LongPredicate wanted() {
-    if (with == null || disputes || writes || aim != null) {
+    if (with == null || disputes || writes || singleFailures || aim != null) {
       return _ -> true;
     } else if (with.equals("long_paste")) {
       return each -> Simulation.shapeOf(each).hasLongPaste();

@@ -134,6 +134,17 @@ class SimulationTest {
   }
 
   @Test
+  void oneFailureAtATimeNeedsNoOperatorThoughShardsMove() throws InterruptedException {
+    var seedRunner = new SeedRunner(seed -> Simulation.runSingleFailures(seed, null), 1, _ -> {});
+
+    seedRunner.run(0, SEEDS / 25, CORES);
+
+    assertThat(seedRunner.failures()).map(Simulation.Outcome::report).isEmpty();
+    assertThat(seedRunner.seedsWith())
+        .containsKeys("trouble: costly_power_cut", "trouble: wiped_disk", "trouble: moved_shard");
+  }
+
+  @Test
   void nothingLandsAfterAKeyThirtySecondsOrAnArchiving() throws InterruptedException {
     var seedRunner = new SeedRunner(seed -> Simulation.runWrites(seed, null), 1, _ -> {});
 

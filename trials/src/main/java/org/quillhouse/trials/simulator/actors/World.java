@@ -27,6 +27,9 @@ public final class World {
   /// Whether new connections between nodes get a `VoteTap`, which decodes each message again.
   public boolean checksVotes;
 
+  /// Whether each failure waits until the cluster has recovered from the last.
+  public boolean hasOneFailureAtATime;
+
   /// Runs whenever a node's disk may have changed.
   public Consumer<SimServer> afterDiskWrite = _ -> {};
 

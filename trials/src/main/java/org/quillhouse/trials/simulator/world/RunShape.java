@@ -146,6 +146,33 @@ public record RunShape(
         random.scaled(100, 5_000));
   }
 
+  /// A small run with moves, a retirement or a forger, and with three of `failures`.
+  public static RunShape amidMoves(List<FaultKind> failures, SeededRandom random) {
+    var shards = new Shards(Shards.MIN_COUNT);
+    var faults =
+        List.of(
+            FaultKind.MOVED_SHARD,
+            random.pick(List.of(FaultKind.NEW_NODE, FaultKind.RETIRED_NODE, FaultKind.FORGERY)),
+            random.pick(
+                List.of(FaultKind.BLACKOUT, FaultKind.COSTLY_POWER_CUT, FaultKind.WIPED_DISK)),
+            random.pick(failures),
+            random.pick(failures));
+    return new RunShape(
+        random.pick(List.of(3, 4, 6, 7, 9, 12)),
+        shards,
+        2,
+        stories(random, shards, 2),
+        AIMED_MILLIS,
+        random.scaled(200, 2_000),
+        5,
+        faults,
+        random.scaled(100, 800),
+        random.scaled(300, 6_000),
+        random.scaled(50, 5_000),
+        random.scaled(200, 30_000),
+        random.scaled(100, 15_000));
+  }
+
   /// Whether it is [#aimedAt] one fault. Any other run draws at least two.
   public boolean isAimed() {
     return faults.size() == 1;
