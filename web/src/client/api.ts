@@ -62,7 +62,9 @@ export interface Story {
   /**
    * Makes one edit of all that `make` does, so that no copy ever shows a part of it. One edit inserts
    * at most 4,000,000 characters and changes at most 300,000 separately typed pieces. The call that
-   * would go past that throws a `RangeError` and changes nothing. Those before it stand.
+   * would go past that throws a `RangeError` and changes nothing.
+   *
+   * If `make` throws, or a `transact` within it does, nothing that it did is kept, and this throws too.
    *
    * `make` cannot wait. An async function gets a `RangeError`, and is not called. Any other that returns
    * a promise gets one too: nothing that it did is kept, and this `Story` is closed.

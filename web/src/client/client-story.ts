@@ -17,6 +17,7 @@ const MAX_SECTION_LENGTH = 4_000;
 const LINE_BREAK = /[\n-\r\x85\u2028\u2029]/;
 const ASYNCHRONOUS =
   "transact cannot wait for a promise: await first, and then make all the changes";
+const INNER_FAILED = "a transact within this one threw, so nothing of either is kept";
 
 /**
  * The npm package's view of a story. Once another tab has replaced the stored copy, this one is
@@ -74,21 +75,33 @@ export class ClientStory implements api.Story {
   transact(make: () => void): void {
     if (make.constructor.name === "AsyncFunction") throw new RangeError(ASYNCHRONOUS);
     const opening = this.#opening;
-    const outer = opening.isTransacting;
+    const { shared } = opening;
+    const outer = shared.transaction;
+    const transaction = outer ?? {};
     let isUnfinished = false;
-    opening.isTransacting = true;
-    try {
-      this.#editable.transact(() => {
-        const result: unknown = make();
-        if (typeof Object(result).then !== "function") return;
+    const makeWhole = () => {
+      const result: unknown = make();
+      if (typeof Object(result).then === "function") {
         // It was async in disguise. What it has done is taken out, and closing stops the rest.
         isUnfinished = true;
         Promise.resolve(result).catch(() => {});
-        this.story.refuseTransaction();
         throw new RangeError(`${ASYNCHRONOUS}; the story is now closed`);
+      }
+      if (transaction.failure) throw new Error(INNER_FAILED, transaction.failure);
+    };
+    shared.transaction = transaction;
+    try {
+      this.#editable.transact(() => {
+        try {
+          makeWhole();
+        } catch (cause) {
+          transaction.failure ??= { cause };
+          this.story.refuseTransaction();
+          throw cause;
+        }
       });
     } finally {
-      opening.isTransacting = outer;
+      shared.transaction = outer;
       if (isUnfinished) opening.close();
     }
   }
@@ -139,7 +152,7 @@ export class ClientStory implements api.Story {
     if (old !== "spiked" && value !== "spiked") return;
     if (!this.#opening.isEditor())
       throw new RangeError("only an editor may spike a story, or bring it back");
-    if (this.#opening.isTransacting)
+    if (this.#opening.shared.transaction)
       throw new RangeError("a story cannot be spiked or brought back within transact");
   }
 

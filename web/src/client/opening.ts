@@ -2,7 +2,6 @@ import type { SharedStory } from "./shared-story";
 
 /** What one call of `open` owns: its share of the story, and its listeners. */
 export class Opening {
-  isTransacting = false;
   readonly #onClosed: () => void;
   readonly #unsubscribers = new Set<() => void>();
   #isClosed = false;

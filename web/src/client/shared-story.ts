@@ -10,6 +10,8 @@ interface Subscription {
 
 /** The one copy behind every `open` of a story. It stays open until all of those are closed. */
 export class SharedStory {
+  /** The outermost `transact` that is running, through any `open`, with what one within it has thrown. */
+  transaction: { failure?: { cause: unknown } } | undefined;
   readonly #story: Story;
   readonly #subscriptions = new Set<Subscription>();
   readonly #listeners = new Listeners<readonly SectionChange[]>();

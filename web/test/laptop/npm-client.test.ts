@@ -195,6 +195,62 @@ test("a refused transaction leaves no step in the story or in storage, and later
   expect([...stored.counts().values()], "one author's steps").toEqual([8 + 1 + 1 + 4]);
 });
 
+const FAILURES: Record<string, (story: Story, other: Story) => void> = {
+  "a call of the wrong type": (story) => story.insert(4, 13 as unknown as string),
+  "a call past the end": (story) => story.insert(99, "13"),
+  "a call past the limits": (story) => story.insert(4, "1".repeat(4_000_001)),
+  "the program's own error": () => JSON.parse("{"),
+  "an inner transaction whose error is caught": (_, other) => {
+    const half = () => {
+      other.insert(4, "1");
+      JSON.parse("{");
+    };
+    expect(() => other.transact(half)).toThrow(SyntaxError);
+  },
+};
+
+test.each(Object.entries(FAILURES))("%s leaves nothing of a transaction", async (_, fail) => {
+  const machine = new Machine();
+  const client = new Client((await machine.offlineTab()).laptop);
+  const [story, other] = [await client.open("budget"), await client.open("budget")];
+  story.insert(0, "Lab\t12,400");
+  const correct = () => {
+    story.delete(4, 6);
+    fail(story, other);
+  };
+
+  expect(() => story.transact(correct)).toThrow();
+
+  story.transact(() => story.insert(story.length, "\t31"));
+  await client.stop();
+  expect((await (await machine.offlineTab()).open("budget")).shown).toBe("Lab\t12,400\t31");
+});
+
+test("a listener's transaction that throws loses none of a colleague's keys", async () => {
+  const machine = new Machine();
+  const client = new Client((await machine.offlineTab()).laptop);
+  const story = await client.open("budget");
+  const other = await (await machine.offlineTab()).open("budget");
+  const failures: unknown[] = [];
+  story.onChange(() => {
+    try {
+      story.transact(() => {
+        story.delete(0, 1);
+        JSON.parse("{");
+      });
+    } catch (failure) {
+      failures.push(failure);
+    }
+  });
+
+  for (const word of ["Not", " guilty", "."]) {
+    other.story.insert(other.story.length, word);
+    await until(() => expect(story.text()).toBe(other.story.text()));
+  }
+
+  expect([story.text(), failures.length]).toEqual(["Not guilty.", 3]);
+}, 70_000);
+
 test("an argument of the wrong type changes nothing, and later keys are stored", async () => {
   const machine = new Machine();
   const client = new Client((await machine.offlineTab()).laptop);
