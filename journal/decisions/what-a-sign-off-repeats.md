@@ -18,6 +18,8 @@ The warning of repeated words belonged to takes. Testers sent killed words again
 
 Sentences are compared without capitals and stops, and a killed item's headline counts as one. Our first version compared headlines only with headlines, so a tester sent a killed flash again in the body.
 
+Every version of a killed item is compared, and a sentence counts whatever its length. Only two short pieces that may both be halves of sentences, such as "But Mr.", do not match.
+
 Texts are fetched once for each tab, four at a time, and the dialog waits for them for at most 2 s. It names the items that it could not compare, and asks for a confirmation.
 A story with no killed item and no archived predecessor usually needs no request.
 

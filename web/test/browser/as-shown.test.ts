@@ -87,6 +87,28 @@ test("a correction has the sentence that replaced its take's last, and asks abou
   await ana.page.getByText("This is more than went out.").waitFor();
 });
 
+test("a correction names a row that was moved out of its take, and can have it", async () => {
+  const ana = await editorWith("Party\tSeats\nLab\t31\nCon\t22");
+  await sendBy(ana, "New take…");
+  await ana.select("Lab\t31");
+  for (const key of ["Control+x", "Delete"]) await ana.press(key);
+  await typeAt(ana, "End", "\n");
+  await ana.press("Control+v");
+  await ana.shows("Party\tSeats\nCon\t22\nLab\t31");
+
+  await ana.button("Correct").click();
+
+  expect(await shownWords(ana)).toEqual([""]);
+  await ana.page.getByLabel("The excerpt as it now reads").check();
+  await ana.page.getByText("Clients would lose “Lab 31”.").waitFor();
+  await ana.page.getByLabel("Reason").fill("The order");
+  await failToSend(ana);
+  await ana.page.getByLabel("With its moved words").check();
+  await send(ana, "Send these words in its place");
+  const corrected = async () => (await onTheWire()).find(({ kind }) => kind === "correction")?.text;
+  await expect.poll(corrected).toBe("Party\tSeats\nCon\t22\nLab\t31");
+});
+
 test("an update asks, once, about an embargo that a colleague has cleared since the story went out", async () => {
   const [ana, ben] = await Promise.all([editorWith("The prize is due."), arrive("ben", 1)]);
   const embargoOf = ({ page }: Tab) => page.locator("input[name=embargo]");

@@ -125,6 +125,25 @@ test("killed words are named though they were typed again", async () => {
   await failToSend(ana);
 });
 
+test("a sentence of a killed take's first version is named by a tab that never had it", async () => {
+  const ana = await begin("He took 500 euros.");
+  await sendTake(ana, 1);
+  await ana.select("500");
+  await ana.type("900");
+  await press(ana, "Take 1", "Update");
+  await send(ana);
+  await ana.page.getByText("2 · Update").waitFor();
+  await kill(ana, "Take 1");
+  const ben = await arrive("ben", 1);
+  await ben.button("Wire").click();
+  await cardOf(ben, "Take 1").waitFor();
+  await addLine(ben, "He took 500 euros.");
+
+  await ben.button("New take…").click();
+
+  await says(ben, "Some of these words were killed, in take 1.");
+});
+
 test("the words of a killed whole story are named, though they were changed and moved", async () => {
   const ana = await begin("Twelve have died.");
   await sendWhole(ana);

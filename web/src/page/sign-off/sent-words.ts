@@ -1,15 +1,18 @@
 import { type AttributedText, covers, type Story, type Version } from "../../laptop";
 import { locate } from "../anchored-range";
 import { formsOf, originalsIn } from "../comments/copied-words";
-import { possibleSentencesOf } from "../review/sentences";
 import { versionNamed } from "../saved-version";
 import type { Range } from "./excerpt";
+import { likelySentences, possibleSentences } from "./sentence-ends";
 import type { ItemHistory } from "./sign-off-history";
 import type { SignOff } from "./sign-offs";
-import { anchorOf, isFrom, type PlacedTake, placeTakes, spentBy } from "./takes";
+import { anchorOf, isFrom, linesOf, type PlacedTake, placeTakes, spentBy } from "./takes";
 
-/** A shorter sentence, such as "Yes.", says nothing of where it came from, unless it is all of an item. */
+/** A shorter piece that may not be a sentence at all, such as "But Mr.", is not held against another such piece. */
 const TELLING_LENGTH = 12;
+
+/** Sentences by their words, each with whether it is telling. */
+type Sentences = Map<string, boolean>;
 
 /** Words that have not gone out, between those that have. */
 export interface Unsent extends Range {
@@ -29,7 +32,7 @@ export class SentWords {
   readonly uncompared: ItemHistory[] = [];
   readonly #text: string;
   readonly #places = new Map<ItemHistory, Range[]>();
-  readonly #bySentence = new Map<string, ItemHistory[]>();
+  readonly #bySentence = new Map<string, Map<ItemHistory, boolean>>();
   readonly #repeated = new WeakMap<Range, Set<ItemHistory>>();
 
   /** @param texts by the ids of their sign-offs */
@@ -46,10 +49,9 @@ export class SentWords {
       if (item.state === "killed")
         for (const { fields } of item.signOffs)
           this.#learn(item, sentencesIn(fields.headline ?? ""));
-      if (!isKnownByText(story, item)) continue;
-      const sent = texts.get(item.lastWords.id);
-      if (sent === undefined) this.uncompared.push(item);
-      else this.#learn(item, sentencesIn(sent));
+      const sent = knownByText(story, item).map(({ id }) => texts.get(id));
+      if (sent.includes(undefined)) this.uncompared.push(item);
+      this.#learn(item, sentencesIn(sent.join("\n")));
     }
   }
 
@@ -66,13 +68,11 @@ export class SentWords {
           (range.from === range.to ||
             (state === "killed" && (!hasText(it) || it.fields["own-headline"]))),
       );
-    const inHeadline = sentencesIn(headline)
-      .flatMap((it) => this.#bySentence.get(it) ?? [])
-      .filter(
-        ({ state, signOffs }) =>
-          state === "killed" &&
-          signOffs.every(({ fields }) => fields.headline?.trim() !== headline.trim()),
-      );
+    const inHeadline = this.#withSentenceOf(headline).filter(
+      ({ state, signOffs }) =>
+        state === "killed" &&
+        signOffs.every(({ fields }) => fields.headline?.trim() !== headline.trim()),
+    );
     return [...this.#places.keys()].filter(
       (item) => inText.has(item) || inHeadline.includes(item) || hasHeadline(item),
     );
@@ -100,37 +100,48 @@ export class SentWords {
     return gaps.filter(isSome);
   }
 
-  #learn(item: ItemHistory, sentences: string[]): void {
-    for (const sentence of new Set(sentences)) {
-      if (sentence.length < TELLING_LENGTH && sentences.length > 1) continue;
-      const items = this.#bySentence.get(sentence) ?? [];
-      items.push(item);
-      this.#bySentence.set(sentence, items);
+  #learn(item: ItemHistory, sentences: Sentences): void {
+    for (const [sentence, isTelling] of sentences) {
+      const items = this.#bySentence.get(sentence) ?? new Map<ItemHistory, boolean>();
+      this.#bySentence.set(sentence, items.set(item, items.get(item) || isTelling));
     }
+  }
+
+  #withSentenceOf(text: string): ItemHistory[] {
+    if (this.#bySentence.size === 0) return [];
+    const found = new Set<ItemHistory>();
+    for (const [sentence, isTelling] of sentencesIn(text))
+      for (const [item, wasTelling] of this.#bySentence.get(sentence) ?? [])
+        if (isTelling || wasTelling) found.add(item);
+    return [...found];
   }
 
   #sharing(range: Range): Set<ItemHistory> {
     const text = this.#text;
     const shares = ({ from, to }: Range) =>
       /\S/.test(text.slice(Math.max(from, range.from), Math.min(to, range.to)));
-    const sentences =
-      this.#bySentence.size > 0 ? sentencesIn(text.slice(range.from, range.to)) : [];
     return new Set([
       ...this.takes.filter((take) => shares(spentBy(text, take))).map(({ item }) => item),
       ...[...this.#places].filter(([, places]) => places.some(shares)).map(([item]) => item),
-      ...[...new Set(sentences)].flatMap((it) => this.#bySentence.get(it) ?? []),
+      ...this.#withSentenceOf(text.slice(range.from, range.to)),
     ]);
   }
 }
 
 /**
- * The characters of an item cannot be found if its story has since been archived, if they were lost in a
+ * The sign-offs of an item whose texts are compared, latest first: each different one of a killed item, or the last of
+ * an item whose characters cannot be found. They cannot if its story has since been archived, if they were lost in a
  * restore, or if it was a whole story with too many writers for its version to be recorded.
  */
-export function isKnownByText(story: Story, { state, lastWords }: ItemHistory): boolean {
-  if (!hasText(lastWords)) return false;
-  if (state === "killed") return true;
-  return lastWords.excerpt ? !isFrom(story, lastWords.excerpt) : !versionOf(story, lastWords);
+export function knownByText(story: Story, { state, lastWords, signOffs }: ItemHistory): SignOff[] {
+  if (state === "killed") {
+    const byText = new Map(signOffs.filter(hasText).map((it) => [it.words?.sha256, it]));
+    return [...byText.values()].reverse();
+  }
+  const isFound = lastWords.excerpt
+    ? isFrom(story, lastWords.excerpt)
+    : versionOf(story, lastWords);
+  return hasText(lastWords) && !isFound ? [lastWords] : [];
 }
 
 const hasText = ({ words }: SignOff) => words !== null && words.to > words.from;
@@ -178,9 +189,7 @@ function typedBy(stretches: readonly AttributedText[], version: Version): Range[
 
 /** With what has been typed against it, as a take has. */
 function withItsLines(text: string, place: Range): Range {
-  const lineEnd = text.indexOf("\n", place.to);
-  const from = text.lastIndexOf("\n", place.from) + 1;
-  return spentBy(text, { from, to: lineEnd < 0 ? text.length : lineEnd, sent: [place] });
+  return spentBy(text, { ...linesOf(text, place), sent: [place] });
 }
 
 /** A tab is kept, since it stands for an empty cell. */
@@ -194,13 +203,25 @@ function trimmed(text: string, range: Range): Range {
 }
 
 /** Without their capitals and stops, which a headline has otherwise. */
-function sentencesIn(text: string): string[] {
-  return possibleSentencesOf(text).flatMap(
-    ({ from, to }) =>
-      text
-        .slice(from, to)
-        .toLowerCase()
-        .match(/[\p{L}\p{M}\p{N}]+/gu)
-        ?.join(" ") ?? [],
-  );
+function sentencesIn(text: string): Sentences {
+  const wordsOf = ({ from, to }: Range) =>
+    text
+      .slice(from, to)
+      .normalize("NFKC")
+      .toLowerCase()
+      .match(/[\p{L}\p{M}\p{N}]+/gu)
+      ?.join(" ") ?? "";
+  const sentences: Sentences = new Map();
+  const ends = new Map<number, number>();
+  for (const sentence of likelySentences(text)) {
+    sentences.set(wordsOf(sentence), true);
+    ends.set(sentence.from, sentence.to);
+  }
+  for (const piece of possibleSentences(text)) {
+    if (ends.get(piece.from) === piece.to) continue;
+    const words = wordsOf(piece);
+    if (!sentences.has(words)) sentences.set(words, words.length >= TELLING_LENGTH);
+  }
+  sentences.delete("");
+  return sentences;
 }

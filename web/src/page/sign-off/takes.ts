@@ -1,8 +1,8 @@
 import { parseId, type Story } from "../../laptop";
 import { type AnchoredRange, locate, placeOf } from "../anchored-range";
 import { formsOf } from "../comments/copied-words";
-import { possibleSentencesOf, sentencesOf } from "../review/sentences";
 import { findExcerpt, type Range } from "./excerpt";
+import { likelySentences, possibleSentences, type Split } from "./sentence-ends";
 import type { ItemHistory } from "./sign-off-history";
 import type { Excerpt } from "./sign-offs";
 
@@ -14,6 +14,8 @@ export interface PlacedTake extends Range {
   item: ItemHistory;
   /** Where the words that went out stand, and every copy of any of them. */
   sent: Range[];
+  /** If it was cut and pasted, the pasted words. Nothing says which of their neighbours were typed against them. */
+  pasted: Range | undefined;
 }
 
 /** The number of the story's latest take, killed or not, or 0. */
@@ -62,10 +64,13 @@ export function placeTakes(
     const forms = formsOf(story, words).map((it) => ({ ...it, at: locate(story, it) }));
     const sent = forms.map(({ at }) => at).filter(isSome);
     const standing = forms.find(({ at, isInner }) => !isInner && isSome(at));
-    const isMoved = standing !== undefined && standing !== forms[0];
-    const range =
-      isMoved || item.state === "killed" ? standing?.at : findExcerpt(story, text, excerpt);
-    return range ? { ...range, number: numberOf(item), item, sent, own: standing?.at } : [];
+    const pasted = standing === forms[0] ? undefined : standing?.at;
+    const live = () =>
+      standing && pasted
+        ? withoutNewSentences(story, text, standing, linesOf(text, pasted), pasted)
+        : findExcerpt(story, text, excerpt);
+    const range = item.state === "killed" ? standing?.at : live();
+    return range ? { ...range, number: numberOf(item), item, sent, pasted, own: standing?.at } : [];
   });
   // What was typed against a take's end is its own only up to where another take begins.
   const starts = takes.flatMap(({ own }) => own?.from ?? []);
@@ -81,30 +86,46 @@ function trimmedEnd(text: string, from: number, to: number): number {
   return from + text.slice(from, to).trimEnd().length;
 }
 
-/** A take without any whole sentences that have been added to its paragraph, before it or after it. */
-export function spentBy(
-  text: string,
-  { from, to, sent }: Omit<PlacedTake, "number" | "item">,
-): Range {
-  const own = sent.find((it) => it.from >= from && it.to <= to) ?? { from, to };
-  const partsSentences = (at: number, space: number, split: typeof sentencesOf) =>
-    /\s/.test(text.charAt(space)) && isBetweenSentences(text, at, split);
+export function linesOf(text: string, { from, to }: Range): Range {
+  const lineEnd = text[to - 1] === "\n" ? to : text.indexOf("\n", to);
   return {
-    from: partsSentences(own.from, own.from - 1, sentencesOf) ? own.from : from,
-    to: partsSentences(own.to, own.to, possibleSentencesOf) ? own.to : to,
+    from: from === 0 ? 0 : text.lastIndexOf("\n", from - 1) + 1,
+    to: lineEnd < 0 ? text.length : lineEnd,
   };
 }
 
-/** A new "Mrs." before a take belongs to it, but a take that went out ending in "U.S." ended there. */
-function isBetweenSentences(text: string, at: number, split: typeof sentencesOf): boolean {
-  const start = Math.max(0, at - SENTENCE_CONTEXT);
-  return !split(text.slice(start, at + SENTENCE_CONTEXT)).some(
-    ({ from, to }) => start + from < at && at < start + to,
-  );
+/**
+ * A take's words with the rest of their sentences, and without any others that have been added to its paragraph.
+ * A new "Mrs." before a take belongs to it, but a take that went out ending in "U.S." ended there.
+ */
+export function spentBy(text: string, { from, to, sent }: Range & { sent: Range[] }): Range {
+  const own = sent.find((it) => it.from >= from && it.to <= to) ?? { from, to };
+  const before = from < own.from ? gapsIn(text, from, own.from, likelySentences) : [];
+  const isAtGap = (at: number) => gapsIn(text, at, at, possibleSentences).length > 0;
+  const after = own.to < to && !isAtGap(own.to) && gapsIn(text, own.to, to, likelySentences);
+  return {
+    from: Math.min(own.from, before.at(-1)?.to ?? from),
+    to: after ? Math.max(own.to, after[0]?.from ?? to) : own.to,
+  };
+}
+
+/** The gaps around sentences that touch a range. One with a tab only divides a row. */
+function gapsIn(text: string, from: number, to: number, split: Split): Range[] {
+  const start = Math.max(0, from - SENTENCE_CONTEXT);
+  const end = Math.min(text.length, to + SENTENCE_CONTEXT);
+  const sentences = split(text.slice(start, end));
+  return [...sentences, undefined]
+    .map((next, at) => ({
+      from: start + (sentences[at - 1]?.to ?? 0),
+      to: next ? start + next.from : end,
+    }))
+    .filter((gap) => gap.from <= to && gap.to >= from)
+    .filter((gap) => !text.slice(Math.max(from, gap.from), Math.min(to, gap.to)).includes("\t"))
+    .filter((gap) => !/^[^\n]*\t[^\n]*$/.test(text.slice(gap.from, gap.to)));
 }
 
 /**
- * What a later version of an excerpt starts from. Words beyond an end that has been deleted may stand in its place, so they stay.
+ * What a later version of an excerpt starts from.
  *
  * @param place with all that has been typed against it
  */
@@ -112,6 +133,17 @@ export function asItNowReads(story: Story, text: string, excerpt: Excerpt, place
   const words = anchorOf(excerpt);
   const own = words && locate(story, words);
   if (!words || !own || own.from < place.from || own.to > place.to) return place;
+  return withoutNewSentences(story, text, words, place, own);
+}
+
+/** Words beyond an end that has been deleted may stand in its place, so they stay. */
+function withoutNewSentences(
+  story: Story,
+  text: string,
+  words: AnchoredRange,
+  place: Range,
+  own: Range,
+): Range {
   const spent = spentBy(text, { ...place, sent: [own] });
   const from = isSome(placeOf(story, words.first)) ? spent.from : place.from;
   const to = isSome(placeOf(story, words.last)) ? spent.to : place.to;

@@ -1,8 +1,10 @@
 import type { Story } from "../../laptop";
 import { count } from "../format";
-import { possibleSentencesOf, sentencesOf } from "../review/sentences";
+import { hull } from "../review/weave";
 import { findExcerpt, looksDeliberate, type Range } from "./excerpt";
+import { movedWords } from "./moved-words";
 import type { SentWords } from "./sent-words";
+import { likelySentences, possibleSentences } from "./sentence-ends";
 import { HEADLINE_ALONE } from "./sign-off-history";
 import type { SignOff } from "./sign-offs";
 import { asItNowReads } from "./takes";
@@ -16,6 +18,8 @@ export interface Choice extends Range {
   label: string;
   /** Whether it has more than the excerpt that it would replace, and so must be confirmed. */
   widens: boolean;
+  /** The words of that excerpt which stand elsewhere, and whose loss must be confirmed. */
+  leftOut: Range[];
   /** Whether it has a number, and may have a headline of its own. */
   isTake: boolean;
 }
@@ -48,9 +52,8 @@ export function textChoices(
   const { selection, earlier, isUpdate } = situation;
   const wasHeadline = earlier?.words?.to === 0 && (!isUpdate || earlier.excerpt !== null);
   const wasPart = wasHeadline || Boolean(earlier?.excerpt);
-  const place =
-    sent.takes.find(({ item }) => item.lastWords.id === earlier?.id) ??
-    (earlier?.excerpt && findExcerpt(story, text, earlier.excerpt));
+  const take = sent.takes.find(({ item }) => item.lastWords.id === earlier?.id);
+  const place = take ?? (earlier?.excerpt && findExcerpt(story, text, earlier.excerpt));
   const part =
     place && earlier?.excerpt && !wasHeadline
       ? asItNowReads(story, text, earlier.excerpt, place)
@@ -62,14 +65,19 @@ export function textChoices(
     (sentText === undefined
       ? codePoints(text.slice(part.from, part.to)) >
         (earlier?.words?.to ?? 0) - (earlier?.words?.from ?? 0)
-      : [sentencesOf, possibleSentencesOf].some(
+      : [likelySentences, possibleSentences].some(
           (split) => split(text.slice(part.from, part.to)).length > split(sentText).length,
         ));
+  const others = sent.takes.filter((it) => it !== take);
+  const moved =
+    earlier && part ? movedWords(story, text, earlier, sentText ?? "", part, others) : [];
+  const own = take?.pasted ?? part;
   const choice = (label: string, { from, to }: Range): Choice => {
-    const isWithin = from === to || (part && !hasGrown && from >= part.from && to <= part.to);
+    const isWithin = from === to || (own && !hasGrown && from >= own.from && to <= own.to);
+    const leftOut = moved.filter((it) => to > from && (it.from < from || it.to > to));
     const isPart = to > from && (situation.wantsTake || to - from < text.length);
     const isTake = earlier ? Boolean(earlier.fields.take) : isPart;
-    return { label, from, to, widens: wasPart && !isWithin, isTake };
+    return { label, from, to, widens: wasPart && !isWithin, leftOut, isTake };
   };
   const isSome = ({ from, to }: Range) => to > from;
 
@@ -103,16 +111,23 @@ export function textChoices(
       ? choice(isLonger ? "Without its new sentences" : "The excerpt as it now reads", part)
       : undefined;
   const longer = isLonger ? choice("With its new sentences", place) : undefined;
+  const withMoved =
+    part && (longer?.leftOut ?? moved).length > 0
+      ? choice("With its moved words", hull([longer ?? part, ...moved].filter(isSome)))
+      : undefined;
   const whole = text === "" ? undefined : choice("The whole story", { from: 0, to: text.length });
   const selected =
     isSome(selection) && selection.to - selection.from < text.length
       ? choice("The selection", selection)
       : undefined;
   const headline = fields.headline?.trim() ? choice(HEADLINE_ALONE, { from: 0, to: 0 }) : undefined;
-  const choices = [excerpt, longer, whole, selected, headline].filter((it) => it !== undefined);
+  const choices = [excerpt, longer, withMoved, whole, selected, headline].filter(
+    (it) => it !== undefined,
+  );
 
   // A headline that was sent alone is updated with the whole story, but corrected or released again alone.
   if (wasHeadline) return { choices, first: (isUpdate && whole) || headline, hint: undefined };
+  if (withMoved) return { choices, first: undefined, hint: "Some of its words have been moved." };
   if (wasPart) {
     const hint = excerpt
       ? undefined

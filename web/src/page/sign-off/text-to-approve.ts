@@ -20,6 +20,7 @@ import {
 import { cutRow, raisedFigures, styledExcerpt } from "./formatting-to-approve";
 import { invisibleBadges } from "./invisible-badges";
 import { findInvisible } from "./invisible-characters";
+import { leftOutWarning } from "./moved-words";
 import { repeatWarning, uncomparedWarning } from "./repeat-warnings";
 import { areSameFields, sentFieldsOf } from "./sent-fields";
 import { SentWords } from "./sent-words";
@@ -259,6 +260,7 @@ export class TextToApprove {
       fill(
         this.#warnings,
         this.#widening(choice),
+        leftOutWarning(this.#versionedText.text, choice.leftOut),
         this.#repeats,
         choice.to > choice.from && uncomparedWarning(this.#others(this.#sent.uncompared)),
         this.#newHeadline,

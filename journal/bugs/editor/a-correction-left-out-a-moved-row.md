@@ -1,0 +1,17 @@
+# A correction left out a row that had been moved
+
+**Found by** an independent tester, in 0.4.0 and after it.
+
+**How it showed.** A table went out as a take. One row was cut and pasted at the table's end. Correct chose the table without that row, and asked nothing.
+
+**Cause.** A take was one range, from its first character to its last, or else its first standing copy. Any part that left that range was forgotten. Reading the code showed a second case: a take that was moved whole lost whatever was then typed against its ends, so 120 went out as 12.
+
+**Fix.** The dialog looks for the take's words in the rest of the story: by the notes of copies, by sentences that read as they went out, and by the names in the other rows of the same table. If any stand outside, it chooses nothing, offers "With its moved words", and names the words that a choice would lose. A moved take has the rest of its sentences, and asks about them.
+
+We did not widen the take unasked. A copy's note cannot always say whether its words left before the take went, and a note to a colleague could then go out.
+
+**What failed.** Our first version looked outside the take's widest range. The oracle showed that "Without its new sentences" then lost a sentence that had been moved to the end of its own paragraph.
+
+**What is left.** A sentence that is moved by typing it again, and changed as well, counts as deleted. The dialog lists it among the changes.
+
+**Tests.** `page/takes.test.ts`, whose oracle follows names through random moves in eight ways of writing, and "a correction names a row that was moved" in `as-shown.test.ts`.
