@@ -20,6 +20,8 @@ public final class Names {
   /// In an internal id, comes before the id of the story that it is attached to.
   private static final char ATTACHED = '@';
 
+  private static final String AUDITS = attachedTo("", "audit");
+
   private Names() {}
 
   /// Not a regular expression, since a list asks this of every story that has changed.
@@ -48,6 +50,15 @@ public final class Names {
   /// The id of an internal story that is in the same shard as `story`, and so has the same homes.
   public static String attachedTo(String story, String name) {
     return INTERNAL + name + ATTACHED + story;
+  }
+
+  /// The internal story that says who has opened and read `story`.
+  public static String auditOf(String story) {
+    return AUDITS + story;
+  }
+
+  public static boolean isAudit(String id) {
+    return id.startsWith(AUDITS);
   }
 
   /// The story whose id decides the shard of this one: itself, unless it is [#attachedTo] another.

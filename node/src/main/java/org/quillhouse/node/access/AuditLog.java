@@ -140,7 +140,7 @@ public final class AuditLog implements OpenRecorder {
   }
 
   List<AuditEntry> saved(String story) throws InterruptedException, CoreBusyException {
-    return statements.read(storedAs(story)).stream()
+    return statements.read(Names.auditOf(story)).stream()
         .flatMap(it -> Stream.of(Json.MAPPER.readValue(it.statement(), AuditEntry[].class)))
         .toList();
   }
@@ -164,7 +164,7 @@ public final class AuditLog implements OpenRecorder {
   private boolean write(String story, List<AuditEntry> entries)
       throws InterruptedException, CoreBusyException {
     statements.enterAll(
-        storedAs(story),
+        Names.auditOf(story),
         entries.stream()
             .gather(Gatherers.windowFixed(ENTRIES_A_STATEMENT))
             .map(Json.MAPPER::writeValueAsString)
@@ -218,13 +218,15 @@ public final class AuditLog implements OpenRecorder {
     var writes = new ArrayList<Future<?>>();
     try (var writers = Executors.newFixedThreadPool(WRITERS, Thread.ofVirtual().factory())) {
       for (String story : due) {
-        Duration turn = ROUND.multipliedBy(writes.size()).dividedBy(due.size());
-        Thread.sleep(turn.minusNanos(System.nanoTime() - beganNanos));
         while (System.nanoTime() - beganNanos < MAY_YIELD.toNanos()
             && succeeds(() -> core.ask(isAnyNodeStarting::getAsBoolean))) {
           Thread.sleep(NodeContext.TICK_MILLIS);
         }
+        // What has waited is spread over the rest of the round, as that node's code is still cold.
+        Duration gap =
+            ROUND.minusNanos(System.nanoTime() - beganNanos).dividedBy(due.size() - writes.size());
         writes.add(writers.submit(() -> saveWaiting(story)));
+        Thread.sleep(gap);
       }
     }
     Thread.sleep(ROUND.minusNanos(System.nanoTime() - beganNanos));
@@ -248,9 +250,5 @@ public final class AuditLog implements OpenRecorder {
     } catch (HttpProblem | CoreBusyException | InterruptedException _) {
       return false;
     }
-  }
-
-  private static String storedAs(String story) {
-    return Names.attachedTo(story, "audit");
   }
 }

@@ -34,14 +34,19 @@ final class PendingAnswer<T> {
     }
   }
 
+  /// Ends the wait for a read quorum, after which neither of its tasks runs.
+  void endWait() {
+    cancelWait.run();
+    // The timer keeps this object until the timeout, and must not keep the story with it.
+    cancelWait = () -> {};
+  }
+
   /// Only the first call has any effect.
   void give(T answer) {
     if (asker != null) {
       Consumer<T> once = asker;
       asker = null;
-      cancelWait.run();
-      // The timer keeps this object until the timeout, and must not keep the story with it.
-      cancelWait = () -> {};
+      endWait();
       once.accept(answer);
     }
   }

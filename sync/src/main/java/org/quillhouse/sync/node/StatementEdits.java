@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StatementLog;
@@ -20,6 +21,12 @@ import org.quillhouse.text.edit.Id;
 /// they have under way.
 final class StatementEdits implements StatementLog {
   private static final int LOOK_AGAIN_MILLIS = 10;
+
+  /// An audit's statement is looked for at growing intervals, and only then are the homes asked.
+  private static final int FIRST_LOOK_MILLIS = 2;
+
+  private static final int LAST_LOOK_MILLIS = 100;
+
   private static final int MAX_NEXT_IDS = 1_024;
 
   private final NodeContext context;
@@ -58,22 +65,67 @@ final class StatementEdits implements StatementLog {
   }
 
   private void write(String story, Function<HostedStory, Edit> statement, Consumer<Boolean> asker) {
-    if (context.isReady()) {
-      var answer = new PendingAnswer<>(context, asker, false);
-      stories.with(story, answer::isPending, loaded -> addTo(loaded, statement, answer));
-    } else {
+    if (!context.isReady()) {
       asker.accept(false);
+      return;
+    }
+    var answer = new PendingAnswer<>(context, asker, false);
+    if (Names.isAudit(story)) {
+      readThenAdd(story, statement, answer);
+    } else {
+      stories.with(
+          story,
+          answer::isPending,
+          loaded -> {
+            if (answer.isPending()) {
+              awaitSaved(loaded, addTo(loaded, statement), answer);
+            }
+          });
     }
   }
 
-  private void addTo(
-      HostedStory story, Function<HostedStory, Edit> statement, PendingAnswer<Boolean> answer) {
-    if (answer.isPending()) {
-      Edit edit = statement.apply(story);
-      if (story.count(edit.author()) < edit.end()) {
-        story.addOwn(edit);
-      }
+  private static Edit addTo(HostedStory story, Function<HostedStory, Edit> statement) {
+    Edit edit = statement.apply(story);
+    if (story.count(edit.author()) < edit.end()) {
+      story.addOwn(edit);
+    }
+    return edit;
+  }
+
+  /// Writes as a laptop does, which takes a round trip longer. A probe that found the edit unsaved
+  /// would have each passive home subscribe to the others, and audits have hundreds a second.
+  private void readThenAdd(
+      String id, Function<HostedStory, Edit> statement, PendingAnswer<Boolean> answer) {
+    Runnable startOver = () -> readThenAdd(id, statement, answer);
+    stories.with(
+        id,
+        answer::isPending,
+        story -> {
+          Runnable add =
+              () -> {
+                if (story.isDropped() || story.loaded().residency().isLeaving()) {
+                  startOver.run();
+                } else if (answer.isPending()) {
+                  awaitVotes(story, addTo(story, statement), answer, FIRST_LOOK_MILLIS);
+                }
+              };
+          answer.awaitReadQuorum(
+              story,
+              Need.REQUEST,
+              () -> {
+                answer.endWait();
+                // The quorum is met while the story settles.
+                context.clock().schedule(0, add);
+              },
+              startOver);
+        });
+  }
+
+  private void awaitVotes(HostedStory story, Edit edit, PendingAnswer<Boolean> answer, int millis) {
+    if (millis > LAST_LOOK_MILLIS || story.isDropped() || isSaved(story, edit)) {
       awaitSaved(story, edit, answer);
+    } else {
+      context.clock().schedule(millis, () -> awaitVotes(story, edit, answer, millis + millis / 2));
     }
   }
 

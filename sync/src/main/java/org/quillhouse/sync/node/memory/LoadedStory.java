@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.AppliedAccess;
 import org.quillhouse.sync.node.cluster.ClusterTime;
@@ -92,7 +93,8 @@ public final class LoadedStory {
         shard.isHome()
             ? new StoryLog(id, loaded, shard.digests(), dating, context, commit, owner)
             : null;
-    residency = new Residency(context.clock(), owner::onUse);
+    boolean isAudit = Names.isAudit(id);
+    residency = new Residency(context.clock(), owner::onUse, () -> isAudit && !reservation.isBig());
     sealing = new CoalescingTimer(context.clock(), this::seal);
     reservation.readers().onLoaded(origin());
     noteActivity();

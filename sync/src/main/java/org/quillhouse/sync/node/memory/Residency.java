@@ -1,11 +1,16 @@
 package org.quillhouse.sync.node.memory;
 
+import java.util.function.BooleanSupplier;
 import org.quillhouse.sync.Clock;
 
 /// How long one story has a claim to stay in memory. For the node's thread.
 public final class Residency {
   /// How long a story stays in memory, subscribed to its homes, after somebody last used it.
   public static final int LINGER_MILLIS = 20_000;
+
+  /// A small audit is written once and then not wanted for long. Every open makes one, and while it
+  /// lingered it would cost as much as the story itself whenever a home failed or returned.
+  private static final int AUDIT_LINGER_MILLIS = 500;
 
   public static final int QUIET_MILLIS = 3_000;
 
@@ -19,6 +24,7 @@ public final class Residency {
 
   private final Clock clock;
   private final Runnable onUse;
+  private final BooleanSupplier isSmallAudit;
   private long usedUntilMillis;
   private long leftAtMillis = NEVER;
   private long roomWantedUntilMillis = Long.MIN_VALUE;
@@ -28,7 +34,8 @@ public final class Residency {
   private long turnEndsAtMillis;
   private boolean isLeaving;
 
-  Residency(Clock clock, Runnable onUse) {
+  Residency(Clock clock, Runnable onUse, BooleanSupplier isSmallAudit) {
+    this.isSmallAudit = isSmallAudit;
     this.clock = clock;
     this.onUse = onUse;
     turnEndsAtMillis = clock.nowMillis() + TURN_MILLIS;
@@ -36,7 +43,7 @@ public final class Residency {
 
   /// Somebody has a use for the story, so it must follow its homes.
   public void use() {
-    useFor(LINGER_MILLIS);
+    useFor(isSmallAudit.getAsBoolean() ? AUDIT_LINGER_MILLIS : LINGER_MILLIS);
   }
 
   /// A laptop has closed the story, which lingers as after a use. That wakes no passive home.

@@ -145,12 +145,14 @@ public final class StorySaver {
     return spaceLimits;
   }
 
-  /// Takes an edit that this node has made itself, and offers it to the homes.
+  /// Takes an edit that this node has made itself, and has the homes save it without delay.
   public void addOwn(Edit edit) {
     story.residency().use();
     replica.addUnsaved(edit, clock.nowMillis(), false);
     forwarder.forwardNow(List.of(edit));
     story.settle();
+    upstreams.setAwaited(true);
+    hurry();
   }
 
   /// @param batch the steps of the one vote, or no bytes
