@@ -64,6 +64,9 @@ record IndexInput(
   /// About a million typed characters. A larger story is left to the indexer's own thread.
   private static final long MAX_SMALL_BUILD_BYTES = 4 << 20;
 
+  /// About four million. Indexing its words takes far longer than building a story's text.
+  private static final long MAX_ROW_BUILD_BYTES = 16 << 20;
+
   private static final int MEMORY_RETRY_MILLIS = 1_000;
   private static final int TRIES_FOR_A_COPY = 3;
   private static final int MAX_FIELD_CHARS = 300;
@@ -120,9 +123,27 @@ record IndexInput(
       Entries disk,
       UnaryOperator<Iterator<Disk.Entry>> filter,
       LongPredicate tryBorrow) {
-    return disk.read(id, all -> StoryScan.ifAtMost(filter.apply(all), MAX_SMALL_BUILD_BYTES))
-        .filter(
-            scan -> scan.bytesToBuild() > 0 && tryBorrow.test(bytesToIndex(scan.bytesToBuild())))
+    return readIfAtMost(
+        MAX_SMALL_BUILD_BYTES, id, disk, filter, bytes -> tryBorrow.test(bytesToIndex(bytes)));
+  }
+
+  /// The same for a story whose words will not be indexed.
+  static Optional<IndexInput> readForRow(
+      String id,
+      Entries disk,
+      UnaryOperator<Iterator<Disk.Entry>> filter,
+      LongPredicate tryBorrow) {
+    return readIfAtMost(MAX_ROW_BUILD_BYTES, id, disk, filter, tryBorrow);
+  }
+
+  private static Optional<IndexInput> readIfAtMost(
+      long maxBuildBytes,
+      String id,
+      Entries disk,
+      UnaryOperator<Iterator<Disk.Entry>> filter,
+      LongPredicate tryBorrow) {
+    return disk.read(id, all -> StoryScan.ifAtMost(filter.apply(all), maxBuildBytes))
+        .filter(scan -> scan.bytesToBuild() > 0 && tryBorrow.test(scan.bytesToBuild()))
         .map(scan -> scan.build(id));
   }
 

@@ -1,5 +1,6 @@
 package org.quillhouse.node.search.index;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,8 +14,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.node.search.index.PendingChanges.Change;
@@ -32,10 +35,16 @@ import org.quillhouse.sync.node.replica.HeapBudget;
 /// the words of only the stories that it shows. What is too large, or finds no time or memory,
 /// leaves its shard uncovered.
 ///
+/// A page of the latest stories does not need one that last changed before the page's last row. So
+/// its cost follows its length, however many stories the index lacks.
+///
 /// `caughtUpAt` always gives, for each shard, the time by which all that the answer needs was
 /// written. For one thread, which must close it.
 public final class Lookup implements AutoCloseable {
   private static final long MAX_KEPT_BYTES = 32 << 20;
+
+  /// What `own` keeps of a story without its words: its beginning, and its fields.
+  private static final long MAX_ROW_BYTES = 4L * StoryIndex.KEPT_CHARS;
 
   /// How long one search may spend on reading long stories for their passages.
   private static final int PASSAGES_MILLIS = 50;
@@ -59,7 +68,13 @@ public final class Lookup implements AutoCloseable {
       Map<String, Boolean> verdicts,
       Map<String, StorySummary> fresh,
       StoryIndex.Snapshot index,
-      StoryIndex.@Nullable Snapshot own) {
+      StoryIndex.@Nullable Snapshot own)
+      implements Closeable {
+    @Override
+    public void close() throws IOException {
+      IOUtils.close(own, index);
+    }
+
     List<StoryIndex.Snapshot> indexes() {
       return own == null ? List.of(index) : List.of(index, own);
     }
@@ -81,6 +96,11 @@ public final class Lookup implements AutoCloseable {
   private final Set<String> indexed = new HashSet<>();
 
   private final Set<String> lacking = new HashSet<>();
+
+  /// When each unread story had last changed, as this question first saw it. What is typed after
+  /// that need not be in the answer.
+  private final Map<String, Long> changedBy = new HashMap<>();
+
   private final boolean dependsOnEveryEdit;
   private final boolean isDecidedByRow;
 
@@ -111,9 +131,13 @@ public final class Lookup implements AutoCloseable {
     this.clock = clock;
   }
 
-  /// The shards for which it is known which stories match.
-  public BitSet covered(Map<Integer, Long> caughtUpAt) {
-    return covered(caughtUpAt, unread(caughtUpAt));
+  /// The shards for which it is known which stories belong in the answer.
+  ///
+  /// @param stored the shards that this node's disk has
+  public BitSet covered(StoryIndex index, BitSet stored, Map<Integer, Long> caughtUpAt)
+      throws IOException {
+    BitSet compared = compared(caughtUpAt);
+    return without(compared, missing(index, stored, compared, unread(caughtUpAt)));
   }
 
   /// The stories that kept a shard from being covered, in the last [#covered] or [#answer].
@@ -121,35 +145,56 @@ public final class Lookup implements AutoCloseable {
     return Set.copyOf(lacking);
   }
 
-  /// Reads what keeps shards from being [#covered], until `deadlineMillis`.
-  public void readWhatIsLacking(
-      StoryIndex index, Map<Integer, Long> caughtUpAt, long deadlineMillis) throws IOException {
+  /// Whether the latest page of [what is lacking][#readWhatIsLacking] is probably all that it
+  /// needs, and has yet to be read.
+  public boolean needsOnlyAPage() {
+    return isPageOfLatest() && tried.isEmpty();
+  }
+
+  /// Reads what keeps shards from being [#covered], the latest first, until `deadlineMillis`. It
+  /// stops after a page of them if the rest may not be needed, and then returns true.
+  public boolean readWhatIsLacking(
+      StoryIndex index, BitSet stored, Map<Integer, Long> caughtUpAt, long deadlineMillis)
+      throws IOException {
     List<Change> wanted =
-        unread(caughtUpAt).values().stream()
-            .filter(change -> mayChangeMatches(change) && !tried.contains(change.story()))
+        missing(index, stored, compared(caughtUpAt), unread(caughtUpAt)).stream()
+            .filter(change -> !tried.contains(change.story()))
+            .sorted(Comparator.comparingLong(this::earliestRankOf))
+            // Each further batch is as long as all before it, since a quiet desk needs them all.
+            .limit(isPageOfLatest() ? Math.max(query.limit(), tried.size()) : Long.MAX_VALUE)
             .toList();
     var ahead =
         new StoryPrefetch(wanted.stream().map(Change::story).toList(), disk, changes, clock);
     for (Change change : wanted) {
       if (clock.nowMillis() >= deadlineMillis) {
-        return;
+        return false;
       }
       tried.add(change.story());
-      StoryPrefetch.Story stored = ahead.take(change.story());
+      StoryPrefetch.Story onDisk = ahead.take(change.story());
       // A snapshot changes only a story's form, and must not move it up the list.
       if (change.reading() == null && index.has(change.story(), change.digest())) {
         indexed.add(change.story());
         continue;
       }
-      IndexInput story = read(stored);
+      IndexInput story = read(onDisk, query.hasWords());
       if (story != null) {
-        own = own == null ? StoryIndex.inMemory(shards) : own;
-        long changedAtMillis = story.changedAtMillis(change.time());
-        own.put(story, story.summary(changedAtMillis), change.digest());
-        read.add(story.id());
-        keptBytes += story.buildBytes();
+        keep(story, change);
       }
     }
+    return !wanted.isEmpty();
+  }
+
+  private void keep(IndexInput story, Change change) throws IOException {
+    own = own == null ? StoryIndex.inMemory(shards) : own;
+    StorySummary row = story.summary(story.changedAtMillis(change.time()));
+    if (query.hasWords()) {
+      own.put(story, row, change.digest());
+      keptBytes += story.buildBytes();
+    } else {
+      own.putRow(story, row, change.digest());
+      keptBytes += Math.min(story.buildBytes(), MAX_ROW_BYTES);
+    }
+    read.add(story.id());
   }
 
   public SearchQuery query() {
@@ -175,26 +220,24 @@ public final class Lookup implements AutoCloseable {
       throws IOException {
     // Before the index is searched, since a story passes from the changes to the index.
     Map<String, Change> unread = unread(caughtUpAt);
-    BitSet covered = covered(caughtUpAt, unread);
+    BitSet compared = compared(caughtUpAt);
     List<StorySummary> cut = index.cutStories(query);
-    // A disk that is behind may lack a story's access list, so it gives no rows.
-    var others = new BitSet();
-    caughtUpAt.keySet().forEach(others::set);
-    others.andNot(covered);
     var doubtful = new HashSet<String>();
     changes.all().stream().filter(Change::affectsList).forEach(it -> doubtful.add(it.story()));
-    var fresh = new HashMap<String, StorySummary>();
-    changes.all().forEach(change -> freshSummary(change).ifPresent(it -> fresh.put(it.id(), it)));
-    var overlaid = new HashSet<>(read);
-    overlaid.addAll(fresh.keySet());
-    fresh.keySet().removeAll(read);
-    if (own != null) {
-      own.refresh();
-    }
-    try (StoryIndex.Snapshot ofNode = index.snapshot();
-        StoryIndex.Snapshot ofOwn = own == null ? null : own.snapshotBeside(ofNode)) {
-      var sources = new Sources(new HashMap<>(), fresh, ofNode, ofOwn);
-      StoryIndex.Found sure = latestIn(covered, stored, sources);
+    try (Sources sources = sourcesWith(index)) {
+      Map<String, StorySummary> fresh = sources.fresh();
+      var overlaid = new HashSet<>(read);
+      overlaid.addAll(fresh.keySet());
+      StoryIndex.Found all = latestIn(compared, stored, sources);
+      List<Change> mayMatch = unread.values().stream().filter(this::mayChangeMatches).toList();
+      // With fewer shards the page reaches further back, so then every story counts.
+      boolean isWhole = thoseThatMayBelong(mayMatch, all.summaries()).isEmpty();
+      BitSet covered = without(compared, isWhole ? List.of() : mayMatch);
+      StoryIndex.Found sure = covered.equals(compared) ? all : latestIn(covered, stored, sources);
+      // A disk that is behind may lack a story's access list, so it gives no rows.
+      var others = new BitSet();
+      caughtUpAt.keySet().forEach(others::set);
+      others.andNot(covered);
       List<StorySummary> summaries =
           withLatestWords(sure.summaries(), unread.keySet(), covered, deadlineMillis);
       // Before and after, since the indexer may have cut a story meanwhile, or read all of it.
@@ -208,10 +251,7 @@ public final class Lookup implements AutoCloseable {
       boolean complete = sure.complete();
       var counts = new ArrayList<StoryCount.Part>();
       var readers = new TreeMap<String, Integer>();
-      long lastRank =
-          sure.summaries().size() < query.limit()
-              ? Long.MAX_VALUE
-              : query.order().positionOf(sure.summaries().getLast()).rank();
+      long lastRank = lastRankOf(sure.summaries());
       List<Integer> unwanted = unwanted(asked, stored);
       var restrictions = new HashMap<Integer, Long>();
       if (query.counts()) {
@@ -226,7 +266,7 @@ public final class Lookup implements AutoCloseable {
         counts.addAll(StoryIndex.count(typedIn, query, shards));
       }
       for (StoryIndex.Snapshot each : sources.indexes()) {
-        Set<String> leftOut = each.equals(ofNode) ? overlaid : Set.of();
+        Set<String> leftOut = each.equals(sources.index()) ? overlaid : Set.of();
         StoryIndex.restrictions(each, query, unwanted, leftOut)
             .forEach((shard, digest) -> restrictions.merge(shard, digest, Long::sum));
         StoryIndex.readers(each, query, unwanted, lastRank)
@@ -241,6 +281,24 @@ public final class Lookup implements AutoCloseable {
       }
       return new Answer(
           summaries, complete ? covered : new BitSet(), counts, readers, restrictions);
+    }
+  }
+
+  /// The changes are looked at before the index, since a story passes from them to it.
+  private Sources sourcesWith(StoryIndex index) throws IOException {
+    var fresh = new HashMap<String, StorySummary>();
+    changes.all().forEach(change -> freshSummary(change).ifPresent(it -> fresh.put(it.id(), it)));
+    fresh.keySet().removeAll(read);
+    if (own != null) {
+      own.refresh();
+    }
+    StoryIndex.Snapshot ofNode = index.snapshot();
+    try {
+      return new Sources(
+          new HashMap<>(), fresh, ofNode, own == null ? null : own.snapshotBeside(ofNode));
+    } catch (IOException | RuntimeException e) {
+      ofNode.close();
+      throw e;
     }
   }
 
@@ -266,7 +324,8 @@ public final class Lookup implements AutoCloseable {
         summaries.add(clock.nowMillis() < passagesUntilMillis ? withPassage(row) : row);
         continue;
       }
-      IndexInput story = clock.nowMillis() < deadlineMillis ? read(ahead.take(row.id())) : null;
+      IndexInput story =
+          clock.nowMillis() < deadlineMillis ? read(ahead.take(row.id()), false) : null;
       if (story != null && !mayUpdate(row, story)) {
         // It has been restricted since it was indexed, and has taken another's place on the page.
         lack(row.id(), covered);
@@ -306,7 +365,7 @@ public final class Lookup implements AutoCloseable {
         String.join("\n", row.id(), row.slug(), row.headline(), row.byline(), row.excerpt());
     IndexInput story =
         SearchTerms.lacksAll(shown, query.words(), language)
-            ? read(StoryPrefetch.single(row.id(), disk, changes, clock))
+            ? read(StoryPrefetch.single(row.id(), disk, changes, clock), true)
             : null;
     return story == null || !mayUpdate(row, story)
         ? row
@@ -327,19 +386,66 @@ public final class Lookup implements AutoCloseable {
           && !read.contains(change.story())
           && !indexed.contains(change.story())) {
         unread.put(change.story(), change);
+        changedBy.putIfAbsent(change.story(), change.time().latestMillis());
       }
     }
     return unread;
   }
 
-  private BitSet covered(Map<Integer, Long> caughtUpAt, Map<String, Change> unread) {
-    var covered = new BitSet();
-    caughtUpAt.keySet().stream().filter(it -> changes.doubtsAbout(it) == 0).forEach(covered::set);
+  /// The shards of which the index and the changes together know every story.
+  private BitSet compared(Map<Integer, Long> caughtUpAt) {
+    var compared = new BitSet();
+    caughtUpAt.keySet().stream().filter(it -> changes.doubtsAbout(it) == 0).forEach(compared::set);
+    return compared;
+  }
+
+  private BitSet without(BitSet compared, List<Change> missing) {
+    var covered = (BitSet) compared.clone();
     lacking.clear();
-    unread.values().stream()
-        .filter(this::mayChangeMatches)
-        .forEach(change -> lack(change.story(), covered));
+    missing.forEach(change -> lack(change.story(), covered));
     return covered;
+  }
+
+  /// Those of `unread` without which the answer may be wrong.
+  private List<Change> missing(
+      StoryIndex index, BitSet stored, BitSet compared, Map<String, Change> unread)
+      throws IOException {
+    List<Change> mayMatch = unread.values().stream().filter(this::mayChangeMatches).toList();
+    if (mayMatch.isEmpty() || !isPageOfLatest()) {
+      return mayMatch;
+    }
+    try (Sources sources = sourcesWith(index)) {
+      return thoseThatMayBelong(mayMatch, latestIn(compared, stored, sources).summaries());
+    }
+  }
+
+  /// One that is among `rows` is there by what it was, and may have left the list.
+  private List<Change> thoseThatMayBelong(List<Change> unread, List<StorySummary> rows) {
+    if (!isPageOfLatest()) {
+      return unread;
+    }
+    long lastRank = lastRankOf(rows);
+    Set<String> shown = rows.stream().map(StorySummary::id).collect(Collectors.toSet());
+    return unread.stream()
+        .filter(change -> earliestRankOf(change) <= lastRank || shown.contains(change.story()))
+        .toList();
+  }
+
+  /// Any other question's page takes too long to find, to be found again after each reading.
+  private boolean isPageOfLatest() {
+    return query.order() == ListOrder.LATEST && !query.counts() && !dependsOnEveryEdit;
+  }
+
+  /// In [ListOrder#LATEST]. No story is dated later than the time of its change.
+  private long earliestRankOf(Change unread) {
+    return -changedBy.getOrDefault(unread.story(), Long.MAX_VALUE);
+  }
+
+  /// No story that ranks later can be on a page with `rows`, which are in order.
+  private long lastRankOf(List<StorySummary> rows) {
+    return rows.size() < query.limit()
+        ? Long.MAX_VALUE
+        : query.order().positionOf(rows.getLast()).rank();
   }
 
   private void lack(String story, BitSet covered) {
@@ -361,11 +467,13 @@ public final class Lookup implements AutoCloseable {
   /// Null if the story is too large, there is no memory for it, it has left this disk, or steps
   /// that the answer may need are not known to be saved. A damaged story is left to the indexer,
   /// which reports it.
-  private @Nullable IndexInput read(StoryPrefetch.Story stored) {
+  private @Nullable IndexInput read(StoryPrefetch.Story stored, boolean isSearched) {
     String id = stored.id();
     SavedOnly saved = stored.saved();
     try {
-      return IndexInput.readIfSmall(id, stored.entries(), saved, this::tryBorrow)
+      return (isSearched
+              ? IndexInput.readIfSmall(id, stored.entries(), saved, this::tryBorrow)
+              : IndexInput.readForRow(id, stored.entries(), saved, this::tryBorrow))
           .filter(
               _ -> saved.lacksSinceMillis() > needed.getOrDefault(shards.of(id), Long.MIN_VALUE))
           .orElse(null);
@@ -398,17 +506,20 @@ public final class Lookup implements AutoCloseable {
         .limit(query.limit())
         .forEach(summaries::add);
     List<Integer> unwanted = unwanted(wanted, stored);
+    // The index's latest rows are mostly of the fresh stories, and each would be read in vain.
+    long lastRank = lastRankOf(summaries);
     StoryIndex.Found found =
         StoryIndex.find(
             sources.index(),
             query,
             unwanted,
             candidates,
+            lastRank,
             it -> !fresh.containsKey(it.id()) && !read.contains(it.id()) && counts.test(it));
     summaries.addAll(found.summaries());
     boolean complete = found.complete();
     if (sources.own() != null) {
-      found = StoryIndex.find(sources.own(), query, unwanted, candidates, counts);
+      found = StoryIndex.find(sources.own(), query, unwanted, candidates, lastRank, counts);
       summaries.addAll(found.summaries());
       complete &= found.complete();
     }

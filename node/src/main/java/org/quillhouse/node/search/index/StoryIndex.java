@@ -133,7 +133,7 @@ public final class StoryIndex implements Closeable {
   private static final double SEGMENT_MEGABYTES = 64;
 
   /// Passages are looked for in this much of a story, which is all of most. All is searched.
-  private static final int KEPT_CHARS = 8_000;
+  static final int KEPT_CHARS = 8_000;
 
   private static final Duration TIMEOUT = Duration.ofMillis(700);
 
@@ -268,6 +268,16 @@ public final class StoryIndex implements Closeable {
   }
 
   void put(IndexInput story, StorySummary summary, long digest) throws IOException {
+    put(story, summary, digest, searchedTextsOf(story));
+  }
+
+  /// For an index that will be asked for no words.
+  void putRow(IndexInput story, StorySummary summary, long digest) throws IOException {
+    put(story, summary, digest, List.of());
+  }
+
+  private void put(IndexInput story, StorySummary summary, long digest, List<String> searchedTexts)
+      throws IOException {
     Document document = documentOf(story.id());
     document.add(new StringField(SHARD, Integer.toString(shards.of(story.id())), Field.Store.NO));
     document.add(new NumericDocValuesField(DIGEST, digest));
@@ -319,7 +329,7 @@ public final class StoryIndex implements Closeable {
     String wordsField = SearchTerms.fieldFor(summary.routing().language());
     var tooLong = new ArrayList<String>();
     int room = maxWords;
-    for (String text : searchedTextsOf(story)) {
+    for (String text : searchedTexts) {
       // No text has more words than chars.
       if (text.length() <= room) {
         room -= text.length();
@@ -439,17 +449,19 @@ public final class StoryIndex implements Closeable {
   public Found find(SearchQuery question, List<Integer> unwanted, Predicate<StorySummary> isListed)
       throws IOException {
     try (Snapshot now = snapshot()) {
-      return find(now, question, unwanted, null, isListed);
+      return find(now, question, unwanted, null, Long.MAX_VALUE, isListed);
     }
   }
 
   /// @param candidates if given, passes the [StoryCount#digestOf] of each story that `isListed`
   ///   would
+  /// @param lastRank no story that ranks later is wanted
   static Found find(
       Snapshot snapshot,
       SearchQuery question,
       List<Integer> unwanted,
       @Nullable IntPredicate candidates,
+      long lastRank,
       Predicate<StorySummary> isListed)
       throws IOException {
     var sort =
@@ -461,7 +473,7 @@ public final class StoryIndex implements Closeable {
         question,
         unwanted,
         (searcher, matches) -> {
-          Query query = both(visibleIn(matches, question), page(question, Long.MAX_VALUE));
+          Query query = both(visibleIn(matches, question), page(question, lastRank));
           if (candidates != null) {
             query = both(query, new DigestQuery(ID_DIGEST, candidates));
           }

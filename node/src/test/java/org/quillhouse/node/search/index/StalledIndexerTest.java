@@ -4,22 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -372,9 +376,87 @@ final class StalledIndexerTest implements Clock {
 
   @Test
   void aStoryThatIsTooLargeToReadAtOnceMakesTheAnswerPartial() throws IOException {
+    int shard = SHARDS.of("transcript");
     write("transcript", story -> story.insert(ANA, 0, "Order. ".repeat(200_000), 1));
+    assertThat(ask(new SearchQuery("order", "", null, 0, 10)).covered().get(shard)).isFalse();
 
-    assertThat(ask(PLAIN_LIST).covered().get(SHARDS.of("transcript"))).isFalse();
+    for (int more = 0; more < 3; more++) {
+      write("transcript", story -> story.insert(ANA, 0, "Order. ".repeat(200_000), 1));
+    }
+    assertThat(ask(PLAIN_LIST).covered().get(shard)).isFalse();
+  }
+
+  @Test
+  void aPageReadsAPageOfStoriesHoweverManyTheIndexLacks() throws IOException {
+    List<String> latestFirst = writeStories(300).reversed();
+    var readFromDisk = new HashSet<String>();
+    changes.learnWhatIsUnsavedFrom((ids, _) -> {
+      readFromDisk.addAll(ids);
+      return Maps.toMap(ids, _ -> UnsavedSteps.NONE);
+    });
+
+    assertThat(idsFor(PLAIN_LIST)).isEqualTo(latestFirst.subList(0, 10));
+    assertThat(readFromDisk).hasSize(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void aPageThatLeavesOlderStoriesUnreadHasTheLatestThatMatch(int seed) throws IOException {
+    var random = new Random(seed);
+    List<String> ids = writeStories(60);
+    var drafts = new LinkedHashSet<>(ids);
+    for (int change = 0; change < 20 * seed; change++) {
+      String id = ids.get(random.nextInt(ids.size()));
+      boolean isReady = random.nextInt(3) > 0;
+      nowMillis += 100;
+      watched.onChangeWritten(id, new ChangeTime(nowMillis, nowMillis));
+      watched.onStateWritten(id);
+      write(id, story -> story.setField(ANA, StoryState.FIELD, isReady ? "ready" : "draft", 1));
+      drafts.remove(id);
+      if (!isReady) {
+        drafts.add(id);
+      }
+    }
+
+    assertThat(idsFor(new SearchQuery("", "", StoryState.DRAFT, 0, 10)))
+        .isEqualTo(drafts.reversed().stream().limit(10).toList());
+  }
+
+  @Test
+  void anUnreadableStoryMakesOnlyThePagesThatItMayBeOnPartial() throws IOException {
+    write("transcript", story -> story.insert(ANA, 0, "Order.", 1));
+    changes.learnWhatIsUnsavedFrom(
+        (ids, _) -> Maps.toMap(Sets.difference(ids, Set.of("transcript")), _ -> UnsavedSteps.NONE));
+    writeStories(10);
+
+    assertThat(idsFor(PLAIN_LIST)).hasSize(10);
+    for (SearchQuery query :
+        List.of(
+            new SearchQuery("", "", null, 0, 11), counting(null, SearchQuery.Span.ALWAYS, 10))) {
+      assertThat(ask(query).covered().get(SHARDS.of("transcript"))).as("%s", query).isFalse();
+    }
+  }
+
+  @Test
+  void aStoryThatMayHaveLeftThePageDoesNotFillIt() throws IOException {
+    write("appeal", story -> story.insert(ANA, 0, "Appeal lodged.", 1));
+    nowMillis += 100;
+    typeOnInVerdict(nowMillis);
+    watched.onStateWritten("verdict");
+    write("verdict", story -> story.setField(ANA, StoryState.FIELD, "ready", 1));
+
+    assertThat(idsFor(new SearchQuery("", "", StoryState.DRAFT, 0, 1))).containsExactly("appeal");
+  }
+
+  /// New stories, each a little later than the last.
+  private List<String> writeStories(int count) {
+    List<String> ids = IntStream.range(0, count).mapToObj(it -> "brief-" + it).toList();
+    for (String id : ids) {
+      nowMillis += 100;
+      watched.onChangeWritten(id, new ChangeTime(nowMillis, nowMillis));
+      write(id, story -> story.insert(ANA, 0, "In brief.", 1));
+    }
+    return ids;
   }
 
   @Test
@@ -421,9 +503,9 @@ final class StalledIndexerTest implements Clock {
   }
 
   /// The stories that the question would have the indexer hurry with.
-  private Set<String> lackingFor(SearchQuery query) {
+  private Set<String> lackingFor(SearchQuery query) throws IOException {
     try (var lookup = new Lookup(query, _ -> true, SHARDS, changes, disk, heap, this)) {
-      lookup.covered(Map.of(SHARDS.of("verdict"), nowMillis));
+      lookup.covered(index, ALL, Map.of(SHARDS.of("verdict"), nowMillis));
       return lookup.lacking();
     }
   }
@@ -504,7 +586,9 @@ final class StalledIndexerTest implements Clock {
     ALL.stream().forEach(shard -> caughtUpAt.put(shard, nowMillis - 3_000));
     try (var lookup =
         new Lookup(query, it -> query.admits(it, _ -> false), SHARDS, changes, disk, heap, this)) {
-      lookup.readWhatIsLacking(index, caughtUpAt, nowMillis + 1);
+      while (lookup.readWhatIsLacking(index, ALL, caughtUpAt, nowMillis + 1)) {
+        // As a question does, once it has waited for the indexer.
+      }
       return lookup.answer(index, ALL, ALL, caughtUpAt, new UnlistedDocuments(), nowMillis + 1);
     }
   }

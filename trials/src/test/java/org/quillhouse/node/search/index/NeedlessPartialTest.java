@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
@@ -35,9 +36,14 @@ final class NeedlessPartialTest implements Clock {
   private static final String STORY = "transcript";
 
   @Test
-  @KnownBug(WHOLE)
   void aLongStoryIsListedThoughTheIndexerIsBehind(@TempDir Path dir) throws IOException {
     assertIsListedWhole(dir, 200_000, true);
+  }
+
+  @Test
+  @KnownBug(WHOLE)
+  void aStoryOfFiveMillionCharactersIs(@TempDir Path dir) throws IOException {
+    assertIsListedWhole(dir, 700_000, true);
   }
 
   @Test
@@ -73,9 +79,11 @@ final class NeedlessPartialTest implements Clock {
       var heap = new HeapBudget(1 << 30);
 
       try (var lookup = new Lookup(list, _ -> true, SHARDS, changes, disk, heap, this)) {
-        lookup.readWhatIsLacking(index, Map.of(shard, 0L), 1);
+        lookup.readWhatIsLacking(index, new BitSet(), Map.of(shard, 0L), 1);
 
-        assertThat(lookup.covered(Map.of(shard, 0L)).get(shard)).as(WHOLE).isTrue();
+        assertThat(lookup.covered(index, new BitSet(), Map.of(shard, 0L)).get(shard))
+            .as(WHOLE)
+            .isTrue();
       }
     }
   }
