@@ -2,6 +2,7 @@ package org.quillhouse.sync.node.saving;
 
 import java.util.List;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.copying.CopyRules;
 import org.quillhouse.sync.node.copying.StorySync;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -145,14 +146,17 @@ public final class StorySaver {
     return spaceLimits;
   }
 
-  /// Takes an edit that this node has made itself, and has the homes save it without delay.
+  /// Takes an edit that this node has made itself, and offers it to the homes.
   public void addOwn(Edit edit) {
     story.residency().use();
     replica.addUnsaved(edit, clock.nowMillis(), false);
     forwarder.forwardNow(List.of(edit));
     story.settle();
-    upstreams.setAwaited(true);
-    hurry();
+    if (Names.isAudit(story.id())) {
+      // No read follows it, which would do the same.
+      upstreams.setAwaited(true);
+      hurry();
+    }
   }
 
   /// @param batch the steps of the one vote, or no bytes
