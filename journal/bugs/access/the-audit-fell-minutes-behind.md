@@ -8,6 +8,6 @@
 
 **Fix.** Each round of 14 s saves all that waited at its start, spread evenly, on up to 16 threads.
 
-**Cost.** When a rack's laptops move, a node can write a hundred audits a second for half a minute, where it wrote five. We have not timed what that costs a key.
+**Cost.** When a rack's laptops move, a node can write a hundred audits a second for half a minute, where it wrote five. That [cost keys a seventh more garbage](../../decisions/back-to-the-speed-of-0.4.0.md) until a write was made cheaper.
 
 **Test.** `BusyAuditTest`.

@@ -21,6 +21,14 @@ public final class JointStart {
   /// Or for up to this, if all that the node needs has answered and it is only slow.
   private static final int LONGEST_HOLD_MILLIS = 5_000;
 
+  /// Who else had just started, when a joint start was first seen.
+  private enum Company {
+    UNKNOWN,
+    ALL_PEERS,
+    NOT_ALL
+  }
+
+  private Company company = Company.UNKNOWN;
   private boolean isRestart;
   private boolean isHolding;
   private final Clock clock;
@@ -45,11 +53,16 @@ public final class JointStart {
     isRestart = true;
   }
 
-  /// Both are true only if all the node's peers have just started too.
+  /// The last two are true only if the first is.
   ///
+  /// @param haveAllJustStarted whether all the node's peers have just started too
   /// @param isRejoining whether the node is catching up, and some fellow home answers
   /// @param isOnlySlow whether it is catching up like most others, and both do
-  public void tick(BooleanSupplier isRejoining, BooleanSupplier isOnlySlow) {
+  public void tick(
+      BooleanSupplier haveAllJustStarted, BooleanSupplier isRejoining, BooleanSupplier isOnlySlow) {
+    if (company == Company.UNKNOWN && wasSeen()) {
+      company = haveAllJustStarted.getAsBoolean() ? Company.ALL_PEERS : Company.NOT_ALL;
+    }
     long ageMillis = clock.nowMillis() - startedMillis;
     isHolding =
         (ageMillis < HOLD_MILLIS && isRejoining.getAsBoolean())
@@ -70,9 +83,10 @@ public final class JointStart {
     return wasSeen() && clock.nowMillis() - startedMillis < LONGEST_MILLIS;
   }
 
-  /// Whether it is holding or recent, and is not the cluster's first start.
+  /// Whether it is holding or recent, and is not the cluster's first start. A node that returns
+  /// alone may see a joint start too, since a home that has yet to report seems to be catching up.
   public boolean isAfterABlackout() {
-    return isRestart && (isHolding || isRecent());
+    return isRestart && (isHolding || (isRecent() && company != Company.NOT_ALL));
   }
 
   /// The node's `HeadStart` has ended.
