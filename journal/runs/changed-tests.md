@@ -1483,3 +1483,20 @@ An independent reader judged these by reading. Of the tests named, it ran only t
 | `judge-delivery.js` allows 410 for killed words that were not bought | **Looser, and not restored.** The manual gained this exception to match the node, which could answer 503 there. No words are given away, only that an item is killed, and only near an outage. |
 
 The same reader read that span's changes to the nodes and laptops, and found no way to lose an edit in them. [The review's changes](../decisions/where-a-place-ends.md#an-independent-testers-attempt) had wrong answers.
+
+## Changes between 0.4.0 and 33206b44 that had had no reader
+
+The lead engineer wrote none of these, and judged them by reading.
+
+| Change | Verdict |
+| --- | --- |
+| `judge-delivery.js` | Stricter. It again demands 404 for killed words that were not bought. |
+| `takes.test.ts`, `sign-off.test.ts` | As strict. Their helpers moved to `wire-dialog.ts`, and two scenes tick the new box for repeated words. |
+| `old-stores.test.ts` | Stricter, by one more release. |
+| `exact-deletes.test.ts` | It follows the new rule that Select all spares fresh words, and is as exact. The scene in which a seen word goes now lets a second pass first, as that rule requires. |
+| `line-ends.test.ts` | As strict for a table that a script made. The page's own tables no longer have that merge, so the scene pastes plain lines. |
+| `every-edit.ts`, `screen-oracle.ts` | Stricter. The statuses come from an oracle of their own, and there is one more rule. |
+| `next.patch` | The same, with each number one higher. |
+| The two transcripts | As strict, since they are compared line for line. The key's has the same messages in another order. The refill's gains `HeadStart`, and copies from the other source. |
+| `LateWriteTest` | As strict. Its scripts use the nodes' own role, since laptops may not set `put`, and openings carry a real date. |
+| `MemoryTurnsTest` excuses a watcher that is refused for its quota | Rightly so. The refusal must be that one, and from the last three seconds, and no typist is excused. |
