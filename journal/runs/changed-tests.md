@@ -1496,6 +1496,7 @@ The lead engineer wrote none of these, and judged them by reading.
 | `exact-deletes.test.ts` | It follows the new rule that Select all spares fresh words, and is as exact. The scene in which a seen word goes now lets a second pass first, as that rule requires. |
 | `line-ends.test.ts` | As strict for a table that a script made. The page's own tables no longer have that merge, so the scene pastes plain lines. |
 | `every-edit.ts`, `screen-oracle.ts` | Stricter. The statuses come from an oracle of their own, and there is one more rule. |
+| `table-rule.test.ts` | Stricter for pastes: every block must fill exactly its rectangle. Backspace may now take an empty cell out of a row that is too long, and the test names the only results that it allows. |
 | `next.patch` | The same, with each number one higher. |
 | The two transcripts | As strict, since they are compared line for line. The key's has the same messages in another order. The refill's gains `HeadStart`, and copies from the other source. |
 | `LateWriteTest` | As strict. Its scripts use the nodes' own role, since laptops may not set `put`, and openings carry a real date. |
