@@ -7,7 +7,9 @@
  *     {"alert": KIND, "at": MILLIS, "of": STORY}        Something happened to the whole story.
  *
  * With `"more": true`, a claim could not name them all. With `"anywhere": true`, it opens a card
- * wherever they lie. With `"copied": true`, a "too-soon" claim deletes the original of a copy that lacks them. RANGES is a list of `[user, nonce, from, to, from, to...]`.
+ * wherever they lie. With `"copied": true`, a "too-soon" claim is for a copy that lacks them: it deletes the original or,
+ * with "anywhere", pastes the copy. Otherwise a "too-soon" claim with "anywhere" writes cells whose labels they changed.
+ * RANGES is a list of `[user, nonce, from, to, from, to...]`.
  */
 import { Author, type IdRange } from "../text";
 

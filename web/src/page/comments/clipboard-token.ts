@@ -5,7 +5,7 @@
  */
 import { type EditorState, type Extension, Facet } from "@codemirror/state";
 import { ViewPlugin } from "@codemirror/view";
-import { type Id, parseId, type Story, spellId } from "../../laptop";
+import { type Id, parseId, type Story, spellId, type Version } from "../../laptop";
 import { wantedText } from "../editor/joint-edit";
 import { readSelection } from "../editor/unreported-selection";
 import { type Origin, originsIn } from "../origins";
@@ -16,6 +16,8 @@ export interface Token {
   readonly origins: readonly Origin[];
   /** The suggestion that the cut became, if Suggest was on. */
   readonly suggestion?: Id | undefined;
+  /** What the story had at the cut or the copy. A token of release 0.4.0 does not say. */
+  readonly version?: Version | undefined;
 }
 
 /** Gives the token of the paste that is being handled. */
@@ -53,7 +55,7 @@ export function clipboardTokens(
       const text = clipboardData?.getData("text/plain");
       if (!clipboardData || !text) return;
       const suggestion = type === "cut" ? suggestionOfCut() : undefined;
-      last = { text, token: { origins, suggestion } };
+      last = { text, token: { origins, suggestion, version: story.counts() } };
       clipboardData.setData(TOKEN_TYPE, spellToken(owner, last.token));
     };
     for (const type of ["copy", "cut"] as const) {
@@ -79,11 +81,12 @@ export function clipboardTokens(
   return [listeners, tokenOfEvent.of(current)];
 }
 
-export function spellToken(owner: string, { origins, suggestion }: Token): string {
+export function spellToken(owner: string, { origins, suggestion, version }: Token): string {
   return JSON.stringify({
     owner,
     origins: origins.map(({ first, text }) => (first ? [text, spellId(first)] : [text])),
     suggestion: suggestion && spellId(suggestion),
+    version: version && [...version].map(([author, number]) => spellId({ author, number })),
   });
 }
 
@@ -96,7 +99,11 @@ export function parseToken(owner: string, spelled: string): Token | undefined {
       if (typeof text !== "string") throw new RangeError("not a text");
       return { first: idIn(first), text };
     });
-    return json.owner === owner ? { origins, suggestion: idIn(json.suggestion) } : undefined;
+    const counts = (json.version as unknown[] | undefined)?.map(parseId);
+    const version = counts && new Map(counts.map(({ author, number }) => [author, number]));
+    return json.owner === owner
+      ? { origins, suggestion: idIn(json.suggestion), version }
+      : undefined;
   } catch {
     return undefined;
   }

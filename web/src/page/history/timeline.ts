@@ -1,3 +1,4 @@
+import type { Author } from "../../laptop";
 import {
   type AttributedText,
   type Deed,
@@ -133,6 +134,18 @@ export class Timeline {
         went?.sections.add(section);
       }
     }
+  }
+
+  /** Of each author who changed a text after a revision, the first such step. */
+  firstStepsAfter(index: number): Map<Author, number> {
+    const firsts = new Map<Author, number>();
+    for (const { stretch } of this.#lifetimes) {
+      const steps = [...stretch.stepsOn(0), ...stretch.stepsOn(stretch.size - 1)];
+      for (const { author, step, burst } of steps)
+        if ((this.#revisionOfBurst.get(burst) ?? Infinity) > index)
+          firsts.set(author, Math.min(step, firsts.get(author) ?? step));
+    }
+    return firsts;
   }
 
   /** The text after a revision, together with what that revision cut, and perhaps what it took back. */

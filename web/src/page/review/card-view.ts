@@ -19,7 +19,9 @@ const OTHER_COLUMNS =
 const REASONS: Clash["reason"][] = [
   "remade",
   "undo",
+  "pasted",
   "copied",
+  "relabelled",
   "shifted",
   "suggested",
   "too-soon",
@@ -103,6 +105,10 @@ function why({ reason, edit: { author }, others, claimed }: Clash): string {
       return `${author.user} changed these words a moment after ${colleagues} did.`;
     case "copied":
       return `${author.user} deleted these words, and a copy of them elsewhere lacks the change by ${colleagues}. Make that change in the copy.`;
+    case "pasted":
+      return `${author.user} pasted a copy of words that ${colleagues} had since changed. Make that change here.`;
+    case "relabelled":
+      return `${author.user} chose these cells before ${colleagues} changed their row or their headings. Make sure that each figure is in the right row and column.`;
     case "suggested":
       return `${author.user} accepted a suggestion whose writer had not seen the other change.`;
     case "baseless":

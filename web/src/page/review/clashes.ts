@@ -36,7 +36,7 @@ export interface Clash {
   readonly own: readonly IdRange[];
   /** None, if it met only crowded characters. */
   readonly others: readonly IdRange[];
-  /** For an undo, all that it claims, wherever that lies. */
+  /** For an undo, or an edit with a reason of its own, all that it claims, wherever that lies. */
   readonly claimed: readonly IdRange[];
   /** The first and last characters of the part, of the sentences that it changed, and of `others`. */
   readonly first: Id;
@@ -204,7 +204,7 @@ function clashOf(
     edit,
     own: part.own,
     others,
-    claimed: run.claim?.reason === "undo" ? run.claim.ranges : NONE,
+    claimed: run.claim?.reason === "undo" || run.claim?.isAnywhere ? run.claim.ranges : NONE,
     first: weave.characterAt(from),
     last: weave.characterAt(to - 1),
     reason:

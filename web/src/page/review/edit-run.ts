@@ -16,6 +16,9 @@ import type { SuggestionBase } from "./suggestion-claims";
 import { type Reading, type Role, readBeyond, stretchOf, type Versions } from "./surroundings";
 import { type Fragment, textOf, Weave } from "./weave";
 
+/** What a claim says if it opens a card wherever its steps lie. */
+const ANYWHERE = { undo: "undo", copied: "pasted", "too-soon": "relabelled" } as const;
+
 /**
  * Edits that are judged together, since their author knew the same of everybody else during all of
  * them: one transaction, or up to 64 keys of one burst on neighbouring characters.
@@ -41,7 +44,7 @@ export class EditRun implements IdRange, Versions {
   readonly firstStep: number;
   readonly nextStep: number;
   /** Why it needs a card even if nothing has landed in its place. */
-  readonly ownReason: "undo" | "remade" | "baseless" | undefined;
+  readonly ownReason: "undo" | "pasted" | "relabelled" | "remade" | "baseless" | undefined;
   readonly reach = new Reach(({ author, step }) => {
     const { logs, spans } = this.#replica.history;
     return spans.start(logs.of(author).spanOf(step)) === step;
@@ -85,7 +88,7 @@ export class EditRun implements IdRange, Versions {
     this.isTransaction = transaction !== undefined;
     if (annotations.isRemade(edit)) this.ownReason = "remade";
     else if (annotations.isBaseless(edit)) this.ownReason = "baseless";
-    else if (this.claim?.isAnywhere) this.ownReason = "undo";
+    else if (this.claim?.isAnywhere) this.ownReason = ANYWHERE[this.claim.reason];
   }
 
   readonly timeOf = (step: Step): number => {

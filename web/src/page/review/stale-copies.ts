@@ -1,7 +1,9 @@
 import type { Text } from "@codemirror/state";
-import type { AttributedText, IdRange, Step, Story } from "../../laptop";
+import type { AttributedText, Author, IdRange, Step, Story } from "../../laptop";
+import type { Origin } from "../origins";
 import { type Range, sentencesOf } from "./sentences";
-import { groupBy, rangesOn } from "./steps";
+import { groupBy, had, rangesOn, stepOf } from "./steps";
+import { readBetween } from "./surroundings";
 
 /** Enough on each side of a delete to tell whether it took whole sentences. */
 const MARGIN = 400;
@@ -65,6 +67,36 @@ export function changesThatCopiesLack(
     if (pending.size === 0) break;
   }
   return stale.flatMap(({ lacks }) => lacks());
+}
+
+/**
+ * The same in the other order: the original has been deleted, and the copy is about to be pasted. This gives the changes
+ * among its `origins` that came after the copy, and that were there for whoever deleted them.
+ *
+ * @param firstLater each colleague's first step after the copy
+ */
+export function changesThatPasteLacks(
+  { replica }: Story,
+  origins: readonly Origin[],
+  firstLater: (author: Author) => number,
+): IdRange[] {
+  const known = origins.flatMap(({ first, text }) =>
+    first ? { first, last: { ...first, number: first.number + [...text].length - 1 } } : [],
+  );
+  const [first, last] = [known[0]?.first, known.at(-1)?.last];
+  const place = first && last && replica.rangeOf(first, last);
+  if (!place || place.from < place.to || replica.precedes(last, first)) return [];
+  const { stretches } = readBetween(replica, { first, last }, { isPast: () => false }, Infinity);
+  const removal = stretches
+    .flatMap(({ deleted }) => deleted)
+    .reduce<Step | undefined>((a, b) => (a && a.burst > b.burst ? a : b), undefined);
+  // An unaware change has a card already, and whoever removed the words last has changed none.
+  const isLacked = ({ author, to }: IdRange) =>
+    to > firstLater(author) &&
+    removal !== undefined &&
+    author !== removal.author &&
+    had(replica, removal, stepOf(replica, author, to - 1));
+  return stretches.flatMap((stretch) => rangesOn(stretch)).filter(isLacked);
 }
 
 /** If a copy has both wordings, the shorter is only a part of the longer. */

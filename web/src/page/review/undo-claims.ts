@@ -2,6 +2,7 @@ import type { Extension, Text, Transaction } from "@codemirror/state";
 import type { Author, Deed, IdRange, Section, SectionRange, Story, Version } from "../../laptop";
 import { versionBefore } from "../editor/moments";
 import { beforeEdit } from "../editor/story-binding";
+import { changesToLabels } from "./cell-labels";
 import { REACHES } from "./reach";
 import { claimUnseen, type ReviewAnnotations } from "./review-annotations";
 import { hasFirmEnd, type Range, sentencesOf } from "./sentences";
@@ -14,6 +15,7 @@ import { changedSentences, hull, overlap } from "./weave";
  * reverses. Such a claim opens a card on the undo, wherever the claimed steps lie. It names:
  *
  * - colleagues' changes in its place;
+ * - colleagues' changes to the labels of the cells that it writes, or to the cells whose headings it writes;
  * - the steps in its place that have been checked since, as it may undo what settled their card;
  * - if it puts words back, colleagues' changes to whatever this user wrote after those words, since
  *   that may be their copy. The undos just before it may have removed the copy, so it repeats their claims.
@@ -60,6 +62,8 @@ export class UndoClaims {
         inPlace.push(this.#changesIn({ section, from: edge - 1, to: edge + 1 }, since, false));
       if (inserted.length > 0) putBack.push({ from, to });
     });
+    const basis = { firstLater: this.#firstAfter(since) };
+    claims.push(changesToLabels(this.#story.section(section), edit, basis, true));
     if (putBack.length > 0) {
       claims.push(this.#claimedInARow);
       for (const words of this.#writtenAfter(this.#oldestCut(section, putBack, since))) {
@@ -76,9 +80,12 @@ export class UndoClaims {
   }
 
   #changesIn(range: SectionRange, since: Version, hasEnds = true): IdRange[] {
-    const firstNew = (author: Author) =>
-      author.user === this.#user ? Infinity : (since.get(author) ?? 0);
-    return stepsOn(this.#story.section(range.section), range, firstNew, hasEnds);
+    return stepsOn(this.#story.section(range.section), range, this.#firstAfter(since), hasEnds);
+  }
+
+  /** Of colleagues only. */
+  #firstAfter(since: Version): (author: Author) => number {
+    return (author) => (author.user === this.#user ? Infinity : (since.get(author) ?? 0));
   }
 
   #checkedIn(range: SectionRange, checked: readonly IdRange[]): IdRange[] {

@@ -117,8 +117,9 @@ function screensOf(replica: ReadonlyReplica, card: Card, writerOf: WriterOf): St
   const ends = new Map<Author, number>();
   for (const { author, to } of card.steps) ends.set(author, to);
   // Whoever undoes what had settled a card goes back to their side of it.
-  for (const { edit, claimed } of card.clashes)
-    for (const { author, to } of claimed) if (author === edit.author) ends.set(author, to);
+  for (const { edit, claimed, reason } of card.clashes)
+    for (const { author, to } of claimed)
+      if (reason === "undo" && author === edit.author) ends.set(author, to);
   const lamportOf = ({ burst }: Step) => history.causalIndex.lamport(burst);
   const byAuthor = (a: Step, b: Step) => (a.author.key < b.author.key ? -1 : 1);
   const latestFirst = [...ends]

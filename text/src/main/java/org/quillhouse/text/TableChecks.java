@@ -72,6 +72,11 @@ final class TableChecks {
       ends.put(start, end);
     }
 
+    boolean overlaps(int from, int to) {
+      var before = ends.lowerEntry(to);
+      return before != null && before.getValue() > from;
+    }
+
     boolean has(int from, int to) {
       var before = ends.floorEntry(from);
       return before != null && before.getValue() >= to;

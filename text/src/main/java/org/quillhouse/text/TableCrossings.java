@@ -34,13 +34,15 @@ import org.quillhouse.text.history.AuthorLog;
 ///    its ends.
 /// 3. Two unaware steps of a table *cross* in each of these cases:
 ///    - Both are in one row, which includes the line break before it.
-///    - One is in a row that is or was the first, whose headings say what the other cells mean.
+///    - One is in a row that is or was the first, or under titles, whose headings say what the
+///      other cells mean.
 ///    - One is on a tab, and the other is a column step or its transaction changes several rows.
 ///    - One is in a paragraph beside the table, and had seen none of the line breaks between the
 ///      two. The other is on one of those.
 /// 4. A crossing is *settled* if the checks of one author name both steps.
 /// 5. Rows that were [carried][Carried] or [copied][CopiedRows] out of a table with a crossing need
 ///    a check of their own. So do rows that are [restored][RestoredRows] from before a mend.
+/// 6. So does an edit whose writer says that it was [blind][Blind] to a step of its table.
 ///
 /// The search is bounded. A table that it cannot finish is reported with all its steps, and needs
 /// no search once they are checked. See journal/decisions/crossed-tables-wait-for-an-editor.md.
@@ -64,6 +66,15 @@ public final class TableCrossings {
 
   /// Says that these steps wrote a table that had an unsettled crossing in an archived story.
   public record Carried(List<IdRange> steps) implements Note {}
+
+  /// Says that the edits which have these steps were chosen without regard to others that had
+  /// arrived, as when a key comes a moment after a colleague's, or a card's wording is kept.
+  ///
+  /// @param unseen empty if they may be any
+  public record Blind(IdRange steps, List<IdRange> unseen) implements Note {}
+
+  /// A suggested change to the text between two positions.
+  public record Change(int from, int to, boolean bringsTab) {}
 
   /// A table by its positions, and the steps for one author to check: those that crossed, and those
   /// that nobody has checked.
@@ -112,6 +123,7 @@ public final class TableCrossings {
   private final Sight sight;
   private final TableChecks checks;
   private final Map<Author, StepSet> carried = new HashMap<>();
+  private final BlindEdits blind = new BlindEdits();
   private final Map<Table, Found> searched = new HashMap<>();
 
   /// For the last step of each action of the table at hand, the number of its *chain*, in which
@@ -129,6 +141,7 @@ public final class TableCrossings {
             counted.add(check);
           }
         }
+        case Blind edit -> blind.add(edit);
         case Carried(List<IdRange> steps) ->
             steps.forEach(it ->
                 carried.computeIfAbsent(it.author(), _ -> new StepSet()).add(it.from(), it.to()));
@@ -169,20 +182,80 @@ public final class TableCrossings {
         .toList();
   }
 
-  /// Whether a table that the range touches has a change of columns which the author of `step` had
-  /// not seen on taking it. Cells that were planned then would stand under the wrong headings now.
-  public static boolean haveColumnsChanged(TextSnapshot story, int from, int to, Id step) {
+  /// Whether a suggestion's changes would put cells under other labels than its writer had seen on
+  /// taking `step`. That is so in each of these cases, for a step that the writer had not seen:
+  ///
+  /// - It changed the table's columns, and a change brings a tab.
+  /// - Its transaction changed the row of a change, and typed letters in the headings, as a swap of
+  ///   columns does, or in that row and another, as a sort does.
+  /// - It is in a table whose headings the suggestion changes together with other rows.
+  public static boolean haveLabelsChanged(TextSnapshot story, List<Change> changes, Id step) {
     var crossings = new TableCrossings(story, List.of(), WORK);
-    List<Touch> columnSteps =
-        TableSteps.touching(story, from, to).stream()
-            .flatMap(block -> crossings.changesOfColumns(block).stream())
+    List<Touch> steps =
+        TableSteps.touching(story, changes.getFirst().from - 1, changes.getLast().to + 1).stream()
+            .flatMap(block -> crossings.stepsThatRelabel(block, changes).stream())
             .toList();
     return story.frozenLogs().stream()
         .filter(log -> log.author.equals(step.author()) && step.number() < log.count())
         .map(log -> new Action(log, step.number(), crossings.sight.lamport(log, step.number())))
         .anyMatch(then ->
-            crossings.inOrder(columnSteps, List.of()).stream()
+            crossings.inOrder(steps, List.of()).stream()
                 .anyMatch(it -> crossings.sight.isSpent() || !crossings.isShownBySearch(then, it)));
+  }
+
+  private List<Touch> stepsThatRelabel(Block block, List<Change> changes) {
+    List<Line> rows = block.rows();
+    List<Touch> steps = new ArrayList<>();
+    if (changes.stream()
+        .anyMatch(it -> it.bringsTab && block.from() <= it.to + 1 && it.from - 1 <= block.to())) {
+      steps.addAll(changesOfColumns(block));
+    }
+    Line headings = rows.get(block.headingRow());
+    if (headings.isTitle()) {
+      // These are indented paragraphs, or a table with nothing to mislabel.
+      return steps;
+    }
+    List<Line> changed = rowsWith(changes, rows);
+    if (changed.size() > 1 && changed.contains(headings)) {
+      return rows.stream().flatMap(Line::steps).toList();
+    }
+    Set<Long> swaps = transactionsOf(lettersTypedIn(headings));
+    Set<Long> sorts = transactionsOf(spanningRows(rows, row -> lettersTypedIn(rows.get(row))));
+    for (Line row : changed) {
+      for (Touch touch : row.number == headings.number ? List.<Touch>of() : row.inside) {
+        long key = key(touch.log(), touch.last());
+        if (swaps.contains(key) || (sorts.contains(key) && touch.hasLetter())) {
+          steps.add(touch);
+        }
+      }
+    }
+    return steps;
+  }
+
+  private static List<Touch> lettersTypedIn(Line row) {
+    return row.inside.stream().filter(it -> it.isInsert() && it.hasLetter()).toList();
+  }
+
+  /// Both lists are in the order of the text.
+  private static List<Line> rowsWith(List<Change> changes, List<Line> rows) {
+    List<Line> changed = new ArrayList<>();
+    int next = 0;
+    for (Line row : rows) {
+      while (next < changes.size() && changes.get(next).to < row.from) {
+        next++;
+      }
+      if (next < changes.size() && changes.get(next).from <= row.to) {
+        changed.add(row);
+      }
+    }
+    return changed;
+  }
+
+  private static Set<Long> transactionsOf(List<Touch> steps) {
+    return steps.stream()
+        .filter(it -> it.transaction() >= 0)
+        .map(it -> key(it.log(), it.last()))
+        .collect(Collectors.toSet());
   }
 
   /// The first row's column steps, each transaction's column steps if it has some in two rows, and
@@ -208,10 +281,12 @@ public final class TableCrossings {
     return changes;
   }
 
-  /// The steps in each row that is older than all those above it.
+  /// The steps in each row that is older than all those above it, and in those down to its
+  /// headings.
   private List<Touch> onHeadings(Block block) {
     List<Touch> steps = new ArrayList<>();
     int oldest = Integer.MAX_VALUE;
+    int heading = block.rows().get(block.headingRow()).number;
     for (Line row : block.rows()) {
       int made =
           row.inside.stream()
@@ -219,10 +294,10 @@ public final class TableCrossings {
               .mapToInt(it -> sight.lamport(it.log(), it.last()))
               .min()
               .orElseThrow();
-      if (made < oldest) {
+      if (made < oldest || row.number <= heading) {
         steps.addAll(row.inside);
-        oldest = made;
       }
+      oldest = Math.min(oldest, made);
     }
     return steps;
   }
@@ -276,13 +351,16 @@ public final class TableCrossings {
     return found;
   }
 
-  private Stream<Touch> carriedInto(Table table) {
-    return table
-        .steps()
-        .filter(it -> {
-          StepSet steps = carried.get(it.log().author);
-          return steps != null && steps.has(it.from(), it.to());
-        });
+  /// The steps that need a check though they have crossed none.
+  private Stream<Touch> doubtedIn(Table table) {
+    Stream<Touch> carriedIn =
+        table
+            .steps()
+            .filter(it -> {
+              StepSet steps = carried.get(it.log().author);
+              return steps != null && steps.has(it.from(), it.to());
+            });
+    return Stream.concat(carriedIn, blind.in(table));
   }
 
   private List<Doubt> doubtsIn(Table table) {
@@ -290,7 +368,7 @@ public final class TableCrossings {
     return Stream.of(
             found.unsettled.stream().map(it -> new Doubt(it.touches, true)),
             found.settled.stream().map(it -> new Doubt(it.touches, false)),
-            (found.isComplete ? carriedInto(table) : table.steps())
+            (found.isComplete ? doubtedIn(table) : table.steps())
                 .map(it -> new Doubt(List.of(it), false)))
         .flatMap(it -> it)
         .toList();
@@ -308,7 +386,7 @@ public final class TableCrossings {
     int from = shown.stream().mapToInt(line -> line.from).min().orElseThrow();
     int to = shown.stream().mapToInt(line -> line.to).max().orElseThrow();
     if (found.unsettled.isEmpty()
-        && Stream.concat(copied.stream(), carriedInto(table)).noneMatch(checks::lack)
+        && Stream.concat(copied.stream(), doubtedIn(table)).noneMatch(checks::lack)
         && !isRestored(table)) {
       return new Unsettled(from, to, List.of());
     }

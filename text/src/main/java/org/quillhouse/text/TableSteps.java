@@ -29,6 +29,9 @@ final class TableSteps {
   /// How many lines beside a table are searched for words that were meant for its edge.
   private static final int LINES_BEYOND = 30;
 
+  /// The page's `cell-labels.ts` has the same number.
+  private static final int MOST_TITLES = 2;
+
   private static final int BORROWED_AT_ONCE = 1 << 20;
   private static final int READ_AT_ONCE = 1 << 12;
 
@@ -49,6 +52,10 @@ final class TableSteps {
       int character) {
     String text() {
       return owner.text(character, character + to - from);
+    }
+
+    boolean hasLetter() {
+      return text().codePoints().anyMatch(Character::isLetter);
     }
 
     boolean isInsert() {
@@ -73,11 +80,33 @@ final class TableSteps {
     private final List<IdRange> characters = new ArrayList<>(2);
     boolean isRow;
 
+    /// How many of its cells have more than spaces, and whether the last does.
+    private int filledCells;
+
+    private boolean isLastCellFilled;
+
     private Line(int from, int number, @Nullable IdRange lineBreak) {
       this.number = number;
       this.from = from;
       this.lineBreak = lineBreak;
       to = from;
+    }
+
+    /// Whether it has too few words to be a table's headings.
+    boolean isTitle() {
+      return filledCells < 2;
+    }
+
+    private void countCells(String text, int start, int end) {
+      for (int at = start; at < end && isTitle(); at++) {
+        char each = text.charAt(at);
+        if (each == '\t') {
+          isLastCellFilled = false;
+        } else if (!isLastCellFilled && !Character.isWhitespace(each)) {
+          isLastCellFilled = true;
+          filledCells++;
+        }
+      }
     }
 
     Stream<Touch> steps() {
@@ -105,6 +134,16 @@ final class TableSteps {
       return from() == to()
           ? from <= from() && from() <= to && from < to
           : from() < to && from < to();
+    }
+
+    /// The index of the row with its headings: the first, or one just under its titles.
+    int headingRow() {
+      for (int row = 0; row < Math.min(rows.size(), MOST_TITLES + 1); row++) {
+        if (!rows.get(row).isTitle()) {
+          return row;
+        }
+      }
+      return 0;
     }
 
     /// The row's neighbour below, which a line break at the row's end opens.
@@ -211,6 +250,7 @@ final class TableSteps {
         line.characters.add(new IdRange(characters.author(), step, step + count));
         line.isRow |= text.indexOf('\t', at, end) >= 0;
         line.to += areVisible ? count : 0;
+        line.countCells(text, at, areVisible ? end : at);
         keep(BYTES_A_RANGE);
       }
       step += count;

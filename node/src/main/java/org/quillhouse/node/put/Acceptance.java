@@ -70,7 +70,7 @@ final class Acceptance implements ScriptWrite {
     if (AcceptanceProof.isMadeByAny(claimants(history), suggestion, history, now)) {
       return List.of();
     }
-    refuseOldColumns(suggestion, suggestion.placedIn(now).orElseThrow(Acceptance::changed), now);
+    refuseOldLabels(suggestion, suggestion.placedIn(now).orElseThrow(Acceptance::changed), now);
     if (plan.isEmpty()) {
       TextSnapshot then =
           Optional.of(version)
@@ -92,22 +92,21 @@ final class Acceptance implements ScriptWrite {
     return plan;
   }
 
-  /// A suggested row has the columns that its table had when the suggestion was begun.
-  private static void refuseOldColumns(
+  /// Suggested cells have the rows and columns that their table had when the suggestion was begun.
+  private static void refuseOldLabels(
       Suggestion suggestion, List<SuggestedPart.Placed> parts, TextSnapshot now) {
-    List<Splice> cells =
+    List<TableCrossings.Change> changes =
         parts.stream()
             .map(SuggestedPart.Placed::change)
-            .filter(it -> it.inserted().contains("\t"))
+            .map(it ->
+                new TableCrossings.Change(
+                    it.at(), Math.toIntExact(it.end()), it.inserted().contains("\t")))
             .toList();
-    if (!cells.isEmpty()
-        && TableCrossings.haveColumnsChanged(
-            now,
-            cells.getFirst().at() - 1,
-            Math.toIntExact(cells.getLast().end() + 1),
-            Suggestion.parseId(suggestion.thread()))) {
+    if (!changes.isEmpty()
+        && TableCrossings.haveLabelsChanged(
+            now, changes, Suggestion.parseId(suggestion.thread()))) {
       throw new HttpProblem(
-          409, "The table's headings or columns have changed since this was suggested.");
+          409, "The table's rows, headings or columns have changed since this was suggested.");
     }
   }
 

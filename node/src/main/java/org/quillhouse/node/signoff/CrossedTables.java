@@ -10,6 +10,7 @@ import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.text.TableCrossings;
+import org.quillhouse.text.TableCrossings.Blind;
 import org.quillhouse.text.TableCrossings.Carried;
 import org.quillhouse.text.TableCrossings.Check;
 import org.quillhouse.text.TableCrossings.Note;
@@ -73,6 +74,11 @@ public final class CrossedTables {
           checks.computeIfAbsent(press, _ -> new ArrayList<>()).addAll(steps);
         } else if (it.author().user().equals(AccessPolicy.ARCHIVE_USER)) {
           notes.add(new Carried(stepsIn(Json.MAPPER.readTree(it.body()).path("crossed"))));
+        } else if (it.body().startsWith("{\"unseen\":")) {
+          notes.add(claimIn(it));
+        } else if (it.body().startsWith("{\"kept\":")) {
+          // It is in the transaction that gives the wording, which nobody has read in its table.
+          notes.add(new Blind(new IdRange(it.author(), it.number(), it.end()), List.of()));
         }
       } catch (JacksonException | IllegalArgumentException _) {
         // An annotation may hold anything.
@@ -80,6 +86,14 @@ public final class CrossedTables {
     }
     checks.forEach((press, steps) -> notes.add(new Check(press.by, steps)));
     return notes;
+  }
+
+  private static Blind claimIn(Edit.Annotation claim) {
+    JsonNode body = Json.MAPPER.readTree(claim.body());
+    int end = claim.end() + body.path("steps").intValue();
+    return new Blind(
+        new IdRange(claim.author(), claim.end(), end),
+        body.has("more") ? List.of() : stepsIn(body.path("unseen")));
   }
 
   private static List<IdRange> stepsIn(JsonNode lists) {
