@@ -6,6 +6,6 @@
 
 **Cause.** `revoke` left a note only for a user with a URL, or with a record in the same folder.
 
-**Fix.** It notes every revocation, since any user may be a customer that polls. `restore` and `confirm` repeat them all. Only a known customer's makes a later restore ask whether its folder was a trial.
+**Fix.** It notes every revocation, since any user may be a customer that polls. `restore` and `confirm` repeat them all. A later restore that keeps tokens stops at any of them in an earlier restore's folder, and asks whether that was a trial. A tester found that our first version stopped only at a known customer's.
 
 **Test.** `ConfirmTest.aRestoreThatKeepsTokensRepeatsTheRevocation…`.

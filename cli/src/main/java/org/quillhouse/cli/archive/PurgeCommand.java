@@ -132,16 +132,18 @@ public final class PurgeCommand implements Callable<Integer> {
   }
 
   /// A restore writes whole stores into this folder, and nodes usually run from copies of those.
+  /// One that is no home of the story may still have its headline, in the feed's log.
   private void addIdleStores(ClusterFolder folder, Map<String, String> obstacles) {
     for (ClusterFile.Entry node : folder.clusterFile().nodes()) {
       Path data = Path.of(node.data());
       if (!obstacles.containsKey(node.name())
           && DataFolder.isIdle(data)
-          && DataFolder.inspect(data, DiskLayout.storyPrefix(story), Iterator::hasNext)
+          && DataFolder.inspect(data, DiskLayout.allDigestsPrefix(), Iterator::hasNext)
               .orElse(false)) {
         obstacles.put(
             data.toString(),
-            "this has the story, and %s does not run from it. Delete it".formatted(node.name()));
+            "this has the story or may have its sign-offs, and %s does not run from it. Delete it"
+                .formatted(node.name()));
       }
     }
   }

@@ -124,11 +124,10 @@ final class EarlierClusters {
   }
 
   /// The archivings to repeat: those of the cluster that made the backup, and of the named ones.
-  /// What is recorded beside the backup stands in for the folder that made it.
+  /// What is recorded beside the backup always counts, since a folder may be an old copy.
   List<ArchivingRecords> archivings() {
     Stream<ArchivingRecords> beside =
         origin
-            .filter(it -> !isFound(RestoreTrail.Lead.to(it)))
             .map(it -> new BackupPlaces(it).recordsBeside(backup))
             .filter(it -> Files.exists(it.cluster().folder()))
             .stream();
@@ -172,7 +171,9 @@ final class EarlierClusters {
   ///
   /// @param isKnown whether the restored cluster will have an archiving anyway
   /// @param isPurged the same for a purge
-  void requireNoDoubt(Predicate<Succession> isKnown, Predicate<String> isPurged)
+  /// @param keepsTokens whether customers' tokens stay good, so that anybody's revocation matters
+  void requireNoDoubt(
+      Predicate<Succession> isKnown, Predicate<String> isPurged, boolean keepsTokens)
       throws IOException {
     for (ClusterFolder folder : found.reversed()) {
       if (isReal(folder) || rehearsals.contains(folder.path())) {
@@ -199,7 +200,7 @@ final class EarlierClusters {
         deeds.add("run `customer set` for " + String.join(", ", customers));
       }
       List<String> revoked =
-          new CustomerNotes(folder.path()).revokedLaterThanIn(began, realFolders());
+          new CustomerNotes(folder.path()).revokedLaterThanIn(began, realFolders(), keepsTokens);
       if (!revoked.isEmpty()) {
         deeds.add("revoked " + String.join(", ", revoked));
       }

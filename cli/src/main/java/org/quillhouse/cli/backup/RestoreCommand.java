@@ -156,7 +156,8 @@ public final class RestoreCommand implements Runnable {
           archivings.addAll(records);
           records.purges().forEach((story, origin) -> purges.putAll(Purges.order(story, origin)));
         }
-        earlier.requireNoDoubt(archivings::has, new Purges(purges::get)::isPurged);
+        earlier.requireNoDoubt(
+            archivings::has, new Purges(purges::get)::isPurged, keepsCustomersTokens);
         if (earlier.lacksFolder()) {
           askBefore(
               "Any story archived since the backup will be open to every reader, until you archive it again. Restore without that folder?",

@@ -93,10 +93,13 @@ public record CustomerNotes(Path clusterFolder) {
   }
 
   /// The customers whose last revocation here is later than any in the other folders.
-  public List<String> revokedLaterThanIn(Instant time, List<Path> others) throws IOException {
+  ///
+  /// @param ofAnyUser whether to name users who were not known to be customers too
+  public List<String> revokedLaterThanIn(Instant time, List<Path> others, boolean ofAnyUser)
+      throws IOException {
     Map<String, PushRevocation> known = revocationsIn(others);
     return revokedIn(List.of(clusterFolder)).stream()
-        .filter(it -> it.isCustomer && !it.at.isBefore(time))
+        .filter(it -> (ofAnyUser || it.isCustomer) && !it.at.isBefore(time))
         .filter(
             it -> it.epochSeconds > known.getOrDefault(it.name, PushRevocation.NONE).revokedAt())
         .map(Revoked::name)

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,7 @@ import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
+import org.quillhouse.trials.KnownBug;
 
 /// What editors and customers are told while no saved statement is lost. `SignOffTest` has real
 /// nodes, and [CrossedSignOffsTest] races these cases at random.
@@ -111,6 +113,24 @@ class SigningTest {
 
     assertThat(wire.node().dyingAtWrite(0).sign(wire.next(kind, first))).isEqualTo(kill);
     assertThat(wire.node().dyingAtWrite(0).sign(wire.next(kind, kill))).isEqualTo(kill);
+  }
+
+  /// A read and a write take as long as was traced on one core that three nodes saturate.
+  @Test
+  @KnownBug("the milliseconds until the kill is answered")
+  void aKillTakesUnderASecondOnASaturatedCore() {
+    SignOffSummary release = wire.sign(wire.release("toll"));
+    var steps = new AtomicInteger();
+    var writes = new AtomicInteger();
+    wire.beforeUse = _ -> steps.incrementAndGet();
+
+    wire.node()
+        .beforeEachWrite(_ -> writes.incrementAndGet())
+        .sign(wire.next(SignOffKind.KILL, release));
+
+    assertThat(110 * (steps.get() - writes.get()) + 170 * writes.get())
+        .as("the milliseconds until the kill is answered")
+        .isLessThan(1_000);
   }
 
   @Test

@@ -179,6 +179,14 @@ final class ConfirmTest {
 
       assertThat(new ApiUser(fresh, fresh.node("n1"), kept).status("/wire")).isEqualTo(200);
       assertThat(new ApiUser(fresh, fresh.node("n1"), revoked).status("/wire")).isEqualTo(401);
+
+      fresh.token("times", "wire");
+      ApiUser.command(fresh, "revoke", "times");
+      fresh.kill(fresh.nodes());
+      try (var second = small().init()) {
+        assertThat(second.restore(backup, "--keep-customers-tokens").stderr())
+            .contains("revoked times", "--old-dir");
+      }
     }
   }
 

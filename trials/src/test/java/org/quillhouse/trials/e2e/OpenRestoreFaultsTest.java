@@ -64,6 +64,22 @@ final class OpenRestoreFaultsTest {
     }
   }
 
+  @Test
+  void norWithACopyOfTheFolderFromBeforeTheArchiving() throws IOException {
+    Path copy = dir.resolve("copy");
+    try (var old = LostSiteTest.small().start()) {
+      userOf(old, "editor").json("PUT", "/stories/ban/text", "The child is Ann.");
+      backUp(old);
+      copyFilesOf(old.dir(), copy);
+      ApiUser.command(old, "archive", "ban");
+    }
+    try (var fresh = LostSiteTest.small().init()) {
+      restore(fresh, "--old-dir=" + copy);
+
+      assertThat(userOf(fresh, "reader").status("/stories/ban/text")).isNotIn(200, 503);
+    }
+  }
+
   /// This restore has the same bytes as one of a story that was never archived.
   @Test
   @KnownBug("the archived story, for a reader")
@@ -165,8 +181,17 @@ final class OpenRestoreFaultsTest {
     ApiUser.command(cluster, "backup", dir.resolve("desk.backup").toString());
   }
 
-  private void restore(LocalCluster fresh) {
-    fresh.restore(dir.resolve("desk.backup")).orThrow();
+  private static void copyFilesOf(Path folder, Path copy) throws IOException {
+    Files.createDirectory(copy);
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+  }
+
+  private void restore(LocalCluster fresh, String... options) {
+    fresh.restore(dir.resolve("desk.backup"), options).orThrow();
     fresh.nodes().forEach(fresh::start);
     fresh.awaitReady();
   }

@@ -29,6 +29,7 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.format.Style;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Folders;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.JsonNode;
@@ -225,6 +226,14 @@ final class PurgeTest {
     try (var site = LostSiteTest.small().start()) {
       Node n1 = site.node("n1");
       var eve = new ApiUser(site, n1, site.token("eve", "editor"));
+      // Like another triple's store, this has stories and not the purged one.
+      Path other = dir.resolve("other");
+      eve.json("PUT", "/stories/weather/text", "Rain.");
+      eventually(() -> assertThat(site.localText(n1, "weather").status()).isEqualTo(200));
+      site.kill(n1);
+      site.copyData(n1, other);
+      site.start(n1);
+      site.awaitReady();
       eve.json("PUT", "/stories/ban/text", "A child gave evidence.");
       String release = eve.sign("ban", "release", null);
       String successor = ApiUser.command(site, "archive", "ban").strip();
@@ -248,6 +257,9 @@ final class PurgeTest {
       folder.write(new ClusterFile(nodes, folder.clusterFile().ca()));
 
       assertThat(purge(site, "--yes").stderr()).contains(idle + ": this has the story");
+      FileTrees.empty(idle);
+      Folders.replace(idle, other);
+      assertThat(purge(site).stderr()).contains("may have its sign-offs");
       FileTrees.empty(idle);
       assertThat(purge(site).orThrow()).contains("ban is purged on every node");
     }
