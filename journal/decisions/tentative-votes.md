@@ -19,8 +19,9 @@ Neither could give way, since C might have pledged the other content, and a refi
 
 It is safe because a pledge still needs two votes that bind, and a home binds itself to one content only. That it has not bound itself yet is kept in memory. A restart forgets it, and the vote is then firm.
 
-Two details came from thinking about snapshots and races:
+Three details came from snapshots and races:
 
+- The other home's vote must be witnessed. We missed that, and [it lost a confirmed write](../bugs/replication/a-snapshot-took-back-a-vote-for-a-cancellation.md).
 - The home *pledges* the cancellation, and casts no plain vote for it. Three plain votes could save it, and a snapshot that still has the write would then object to a saved step.
 - It does not object to the cancellation meanwhile. The other home could drop that step before its vote had arrived.
 

@@ -10,5 +10,8 @@ public enum VoteKind {
 
   /// It is one of three, but leads to no pledge, since the home may yet cancel this script's write
   /// (R22).
-  TENTATIVE
+  TENTATIVE,
+
+  /// A plain vote for a write's cancellation, repeated once no snapshot can take it back (R18).
+  WITNESSED
 }

@@ -3,6 +3,7 @@ package org.quillhouse.trials.model;
 import static org.quillhouse.trials.model.ModelNode.NOTHING;
 import static org.quillhouse.trials.model.ModelNode.Y;
 
+import java.util.function.Predicate;
 import org.quillhouse.trials.model.ProtocolModel.Steps;
 import org.quillhouse.trials.model.Scenario.Feature;
 
@@ -11,10 +12,12 @@ import org.quillhouse.trials.model.Scenario.Feature;
 final class LateStepRules {
   private final Scenario scenario;
   private final ProtocolModel model;
+  private final WitnessRules witnesses;
 
-  LateStepRules(Scenario scenario, ProtocolModel model) {
+  LateStepRules(Scenario scenario, ProtocolModel model, WitnessRules witnesses) {
     this.scenario = scenario;
     this.model = model;
+    this.witnesses = witnesses;
   }
 
   void steps(ModelState state, int home, Steps steps) {
@@ -46,7 +49,12 @@ final class LateStepRules {
     ModelNode self = state.nodes[home];
     steps.automatic(
         "%s makes its vote firm", home, next -> next.nodes[home].votedTentatively = false);
-    if (self.inSync && model.count(state, self.placement, it -> it.content == Y) > 0) {
+    Predicate<ModelNode> cancels =
+        it ->
+            it.content == Y
+                && (witnesses.mayObject(state, it)
+                    || scenario.has(Feature.UNWITNESSED_CANCELLATIONS));
+    if (self.inSync && model.count(state, self.placement, cancels) > 0) {
       steps.automatic(
           "%s pledges the cancellation, for which another home has voted",
           home, next -> next.nodes[home].pledge(Y));

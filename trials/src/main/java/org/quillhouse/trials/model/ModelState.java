@@ -63,6 +63,9 @@ final class ModelState {
   int guestVotes;
   int guestPledges;
 
+  /// Those of the guest's votes that count only among three (R22).
+  int guestTentatives;
+
   /// Whether a read has begun, at which placement, and which homes have told it of nothing.
   boolean reading;
 
@@ -143,6 +146,7 @@ final class ModelState {
     }
     reboots.disk.notedArchiving = in.takeFlag();
     original.notedArchiving = in.takeFlag();
+    guestTentatives = in.take(4);
   }
 
   /// A new cluster, whose three homes are in sync.
@@ -192,7 +196,8 @@ final class ModelState {
     for (ModelNode node : nodes) {
       out.put(node.isTentative()).put(node.notedArchiving && !node.quarantined);
     }
-    return (int) out.put(reboots.disk.notedArchiving).put(original.notedArchiving).word();
+    out.put(reboots.disk.notedArchiving).put(original.notedArchiving);
+    return (int) out.put(guestTentatives & guestVotes, 4).word();
   }
 
   long packReboots() {

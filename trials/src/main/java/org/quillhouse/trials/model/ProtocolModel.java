@@ -118,7 +118,7 @@ final class ProtocolModel {
     witnesses = new WitnessRules(scenario, this);
     covers = new CoverRules(scenario, this, witnesses);
     digests = new EqualDigestRules(scenario, this, witnesses);
-    lateSteps = new LateStepRules(scenario, this);
+    lateSteps = new LateStepRules(scenario, this, witnesses);
     lastNode = scenario.has(MOVE) ? D : C;
     lastContent = scenario.has(FORGER) ? Y : X;
   }
@@ -601,7 +601,6 @@ final class ProtocolModel {
       ModelNode voter = state.nodes[home];
       if (counts(state, voter, state.guestPlacement)
           && voter.content == X
-          && !voter.isTentative()
           && (voter.pledged ? witnesses.mayAnnouncePledge(state, voter) : !isProvisional(voter))) {
         steps.external(
             voter.pledged ? "the guest gets %s's pledge" : "the guest gets %s's vote",
@@ -619,6 +618,8 @@ final class ProtocolModel {
                 next.reboots.isVoteOfBStale = false;
               }
               next.guestVotes |= setOf(home);
+              next.guestTentatives &= ~setOf(home);
+              next.guestTentatives |= voter.isTentative() ? setOf(home) : 0;
               next.guestPledges |= voter.pledged ? setOf(home) : 0;
             });
       }
@@ -634,7 +635,7 @@ final class ProtocolModel {
             forgetGuestsVotes(next);
           });
     }
-    if (votes + pledges >= 2) {
+    if (votes + pledges - Integer.bitCount(state.guestTentatives) >= 2) {
       int request = pledgeRequest(state.guestPlacement, X);
       steps.external("the guest asks for pledges", A, next -> next.pledgeRequests |= request);
     }

@@ -189,6 +189,8 @@ record Scenario(Set<Feature> features) {
 
     /// With `SCRIPT`: tentative votes for a write lead to its pledge (R22).
     PLEDGE_ON_TENTATIVE_VOTES,
+    /// With `SCRIPT`: a home follows a vote for the cancellation before that is witnessed (R22).
+    UNWITNESSED_CANCELLATIONS,
     /// With `ARCHIVING`: a home whose disk may be old notes the order too (R23).
     NOTE_WHILE_UNVERIFIED,
 

@@ -34,6 +34,7 @@ import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 import org.quillhouse.trials.simulator.actors.OneArchiving;
+import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.world.SimNetwork;
 
 /// A node offers a script's write as a laptop would, so here a laptop offers the same steps.
@@ -414,6 +415,56 @@ class LateWriteTest {
     assertThat(desk.replica().history().editsOf(WRITE, 1, 3))
         .containsExactly(PutField.cancellationOf(new Id(WRITE, 0)));
     assertThat(pledgesOn(second)).isEqualTo(pledgesBefore);
+  }
+
+  /// `c` keeps the tentative vote of `a`, and a snapshot of `b` casts the third.
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aConfirmedWriteIsNotCancelledOnAVoteThatASnapshotTookBack(int seed) {
+    var six = new UncheckedCluster(6, 512 << 20, seed);
+    List<Server> homes = six.servers.stream().filter(it -> it.isHomeOf("roll")).toList();
+    Server a = homes.getFirst();
+    Server b = homes.get(1);
+    Server c = homes.getLast();
+    six.laptop("ben", c, true).open("roll").insert(0, "Dead: 1");
+    Laptop robot = six.script("ana", c);
+    OpenStory script = robot.open("roll");
+    Laptop next = six.script("ana", b);
+    OpenStory canceller = next.open("roll");
+    script.take(List.of(openingOf(WRITE, "")));
+    six.pass(3_000);
+    six.loneNodesTakeEdits = true;
+    DurableState snapshot = b.disk.copy();
+
+    six.servers.stream().filter(it -> it != a && it != b).forEach(it -> six.mute(b, it));
+    Runnable mendFromB = six.mute(b, a);
+    six.servers.stream().filter(it -> it != b).forEach(it -> six.mute(it, b));
+    c.stallWritesFor(15);
+    script.take(planIn(script));
+    while (stepsOfTheWriteOn(a) < 3) {
+      six.pass(1);
+    }
+    six.mute(c, a);
+    six.pass(20);
+    six.mute(a, c);
+    canceller.take(List.of(PutField.cancellationOf(new Id(WRITE, 0))));
+    six.pass(10);
+    next.machine.offline();
+    mendFromB.run();
+    six.pass(700);
+
+    assertThat(stepsOfTheWriteOn(b)).as("the cancellation").isEqualTo(2);
+    assertThat(stepsOfTheWriteOn(a)).as("the write, for which it has voted").isEqualTo(3);
+    Server restored = six.restart(b, snapshot.markedAsRebooted());
+    six.mute(a, restored);
+    six.mute(restored, a);
+    restored.node.read("roll", _ -> {});
+    six.millisUntil(() -> script.unsaved() == 0);
+    robot.machine.offline();
+    List.of(restored, c).forEach(six::restart);
+    six.pass(10_000);
+
+    assertThat(Replica.load(six.savedBatches("roll")).text()).isEqualTo("Dead: 13");
   }
 
   @Test

@@ -221,6 +221,13 @@ final class UncheckedCluster {
     return () -> cuts.forEach(network::mend);
   }
 
+  /// Holds up what `from` sends to `to`, and returns what mends that.
+  Runnable mute(Server from, Server to) {
+    var cut = new SimNetwork.Cut(List.of(from.host), List.of(to.host));
+    network.cut(cut);
+    return () -> network.mend(cut);
+  }
+
   /// Gives each connection, open now or later, an observer for the names of its caller and its
   /// node.
   void observe(BiFunction<String, String, SimSocket.Observer> each) {

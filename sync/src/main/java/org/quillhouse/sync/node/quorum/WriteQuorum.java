@@ -38,7 +38,7 @@ public final class WriteQuorum {
   private final Listener listener;
   private Map<Author, List<EarlyVote>> earlyVotes = Collections.emptyMap();
 
-  /// Votes for other content than this replica has, until the end of this turn.
+  /// Witnessed votes for other content than this replica has, until the end of this turn.
   private List<Vote> rivalVotes = List.of();
 
   /// Authors with enough votes or pledges for more than is saved. They wait only for what their
@@ -101,7 +101,7 @@ public final class WriteQuorum {
     return !decided.isEmpty() || !rivalVotes.isEmpty();
   }
 
-  /// The votes that have just come for other content than this replica's unsaved steps.
+  /// The witnessed votes that have just come for other content than this replica's unsaved steps.
   public List<Vote> takeRivalVotes() {
     List<Vote> taken = rivalVotes;
     rivalVotes = List.of();
@@ -163,7 +163,7 @@ public final class WriteQuorum {
     }
     if (progress.sumAt(vote.count()) == vote.checksum()) {
       count(progress, slot, vote.count(), kind);
-    } else {
+    } else if (kind == VoteKind.WITNESSED) {
       rivalVotes = rivalVotes.isEmpty() ? new ArrayList<>(1) : rivalVotes;
       rivalVotes.add(vote);
     }

@@ -36,7 +36,8 @@ import org.quillhouse.text.history.SectionSteps;
 ///
 /// A home's vote for a transaction is *tentative* until it is asked for a firm one, and tentative
 /// votes lead to no pledge. So if another home votes for the cancellation first, no third can have
-/// pledged the transaction, and this one [pledges the cancellation][#cancellationIn] instead.
+/// pledged the transaction, and this one [pledges the cancellation][#cancellationIn] instead. That
+/// vote must be witnessed, or a snapshot of its home could yet be the transaction's third.
 ///
 /// It costs a keystroke two comparisons. For the node's thread.
 final class UndecidedWrites {
@@ -148,6 +149,17 @@ final class UndecidedWrites {
     return writes.isEmpty()
         ? List.of()
         : votes.stream().filter(it -> tentativeWriteIn(it).isPresent()).toList();
+  }
+
+  List<Vote> cancellationsAmong(List<Vote> votes) {
+    return writes.isEmpty() ? List.of() : votes.stream().filter(this::isForCancellation).toList();
+  }
+
+  private boolean isForCancellation(Vote vote) {
+    return writeOf(vote.author())
+        .filter(it -> vote.count() == it.decidingStep + 1)
+        .filter(it -> replica.leadsTo(vote, replica.measure(List.of(it.cancellation()))))
+        .isPresent();
   }
 
   void makeFirm(Vote vote) {

@@ -244,6 +244,10 @@ final class Voter {
       send.accept(votes.stream().filter(it -> !tentative.contains(it)).toList(), VoteKind.PLAIN);
       send.accept(tentative, VoteKind.TENTATIVE);
     }
+    List<Vote> cancellations = pledged ? List.of() : undecidedWrites.cancellationsAmong(votes);
+    if (!cancellations.isEmpty()) {
+      whenWitnessed(() -> send.accept(cancellations, VoteKind.WITNESSED));
+    }
   }
 
   private void tell(NodeSender node, List<Vote> votes, boolean pledged) {
