@@ -35,6 +35,9 @@ A list goes by majority if it has three pairs and six nodes. Release 0.4.0 could
 
 The fourth row is worse, but needed an operator or a repaired machine before too. With two running nodes in a rack a node has one pair as before, and that stall is [forced](waits-that-remain.md#forced).
 
+Six witnesses that were pinged five times a second took an idle node from under four messages a second for each peer to five, which `LargeClusterTest` caught. So only the first pair is, and any other that owes an answer. All are before the list changes: at first a node replaced one dead pair with another that it had not yet missed.
+A busy node sends all six a note twice a second, since a memory that is over 16,384 writes old cannot be checked.
+
 ## What the model showed
 
 `three_pairs` gives the model a list in which any two of three clear, and each of the three stands for a pair. With `one_pair_witnesses` it leaves a saved step on one disk, as it should.

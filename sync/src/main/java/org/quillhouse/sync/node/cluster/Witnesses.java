@@ -74,6 +74,7 @@ public final class Witnesses {
   private int changesBeingWritten;
   private boolean isOn;
   private boolean hasWarned;
+  private boolean wantsChange;
   private long clearedIncarnation;
   private long clearedAtMillis;
   private long reviewAtMillis = Long.MIN_VALUE;
@@ -136,6 +137,16 @@ public final class Witnesses {
   /// Whether this disk is waiting to be cleared, and `node` has a say in that.
   boolean mayClear(String node) {
     return present().contains(node) && !haveCleared() && !isVerified();
+  }
+
+  /// Whether this node must soon notice if `node` falls silent. A majority can do without a pair.
+  boolean isWatching(String node) {
+    WitnessList list = present();
+    return list.contains(node)
+        && (!list.goesByMajority()
+            || wantsChange
+            || list.pairs().getFirst().contains(node)
+            || !hasNoted(node, notesOf(node).sent));
   }
 
   long millisSinceCleared() {
@@ -203,6 +214,10 @@ public final class Witnesses {
     long now = context.clock().nowMillis();
     if (now >= reviewAtMillis) {
       reviewAtMillis = now + REVIEW_MILLIS;
+      if (present().goesByMajority()) {
+        // Only the first pair monitors this node, and too old a memory cannot be checked (R11).
+        present().names().forEach(this::sendNoteIfBehind);
+      }
       review();
       warnIfStalled();
     }
@@ -219,9 +234,18 @@ public final class Witnesses {
       return;
     }
     WitnessList best = choose(setsOfFellows());
-    if (!best.equals(present()) && !isLost(best)) {
+    wantsChange = !best.equals(present());
+    if (wantsChange && !isLost(best) && !mayHideADeath(present())) {
       change(best);
     }
+  }
+
+  /// A witness that has not been [watched][#isWatching] may have died with the one to be replaced.
+  private boolean mayHideADeath(WitnessList list) {
+    long sinceMillis = context.clock().nowMillis() - REPLACE_MILLIS;
+    return list.goesByMajority()
+        && list.names().stream()
+            .anyMatch(it -> isAnswering(it) && cluster.peer(it).lastAnsweredMillis() < sinceMillis);
   }
 
   private WitnessList choose(List<List<String>> sets) {
