@@ -6,9 +6,11 @@
 
 **Cause.** The importer reads styles, and does no layout.
 
-**Fix. Only in part.** `Bars`: an import gets 400 if the page has a positioned, opaque box that is larger than a bullet or an underline, and either has no words or is stretched over what it lies on. Which words it covers cannot be known.
+**Fix. Only in part.** `Bars`: an import gets 400 if the page has an opaque box with `position: absolute` that is large enough for two letters, and lies in an element with words, outside that element's padding. Which words it covers cannot be known.
 A bar that a margin has moved, a picture, and any bar in a paste still leave their words in. Those need a layout, and the known issues list them.
+
+The first version went by size alone. A second tester showed that it refused pull quotes' rules, timelines' dots and fixed buttons, and passed bars that had a label or were sized by padding or a border.
 
 **Test.** `BarsTest`. Its first case was an expected failure before. `OpenImportFaultsTest` has what is left.
 
-**Cost.** A page with a decorative box of that kind is refused too.
+**Cost.** A page with a decorative box of that kind is refused too. A fixed box is never taken for a bar.

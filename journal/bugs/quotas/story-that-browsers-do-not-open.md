@@ -35,3 +35,9 @@ What is left is a review that can stop and resume inside a sentence, which was n
 own. For what is still open, `review-cost.test.ts` has two tests that are expected to fail.
 
 **Cost.** After a slow step, marks come up to 15 s later. A sign-off still waits for all of them.
+
+## Measured again for release 0.5.0
+
+The review has since learned to step over hidden letters and to pause inside a sentence, and nothing more was changed for this bug. A reporter's laptop typed 4.4 million separate letters at one spot and deleted them.
+Chromium, with its profiler on and three cores shared with the three nodes, opened the story in 29 s, and its longest task took 1.4 s. The first key beside the letters took 1.9 s, and none of the next nineteen took 50 ms. The review ended 37 s after the opening.
+That is one run. The letters were typed in sight of the whole story. If they meet a colleague's unaware edit, [their review does not end in useful time](../../decisions/edits-that-need-no-judging.md#what-stands-in-the-way), which the known issues list.

@@ -20,7 +20,7 @@ final class Declarations {
           animation-name animation-duration animation-delay animation-iteration-count \
           animation-timeline -webkit-text-stroke-width animation-direction animation-fill-mode animation-play-state \
           overflow width height max-width max-height clip clip-path text-indent position top \
-          bottom left right z-index float transform translate scale margin-left margin-right padding-left \
+          bottom left right z-index border-top border-bottom float transform translate scale margin-left margin-right padding-left \
           padding-right padding-top padding-bottom vertical-align font-size font-family font-weight font-style \
           font-variant-position font-feature-settings text-decoration-line white-space \
           list-style-type caption-side content quotes direction unicode-bidi mso-list mso-element\

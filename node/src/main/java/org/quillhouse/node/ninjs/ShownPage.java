@@ -41,6 +41,7 @@ final class ShownPage {
       Look look,
       ElementStyle style,
       @Nullable Box block,
+      Bars.Frame frame,
       HtmlList list,
       boolean isRunningText,
       boolean isFlexible,
@@ -65,7 +66,17 @@ final class ShownPage {
     var strays = new HtmlList(page);
     addChildren(
         root,
-        new Around(Look.PLAIN, ElementStyle.NONE, null, strays, false, false, false, false, 0));
+        new Around(
+            Look.PLAIN,
+            ElementStyle.NONE,
+            null,
+            new Bars.Frame(page, ElementStyle.NONE),
+            strays,
+            false,
+            false,
+            false,
+            false,
+            0));
     strays.number(drop);
     root.endRun = runs.size();
     if (hidesWords && runs.isEmpty()) {
@@ -207,7 +218,7 @@ final class ShownPage {
     }
     Box box = boxFor(element, style, outer);
     Around inside = inside(box, style, outer);
-    refuseBar(style, inside, element);
+    refuseBar(element, inside, outer);
     String name = element.normalName();
     boolean isApart =
         style.hasRoomBeside()
@@ -376,6 +387,7 @@ final class ShownPage {
         box.look,
         style,
         box.display == Display.INLINE ? outer.block : box,
+        outer.frame.inner(element, style),
         HtmlTags.LISTS.contains(element.normalName()) ? new HtmlList(element) : outer.list,
         box.display == Display.INLINE
             || HtmlTags.RUNNING_TEXT.contains(element.normalName())
@@ -422,7 +434,7 @@ final class ShownPage {
     String words = GeneratedContent.wordsOf(style, box.element, drop);
     if (style.isOutOfFlow() && !content.matches("|none|normal|initial")) {
       Box bar = boxFor(new Element("span").text(words), style, inside);
-      refuseBar(style, inside(bar, style, inside), bar.element);
+      refuseBar(bar.element, inside(bar, style, inside), inside);
     }
     if (!words.isEmpty()) {
       // A dash that stands apart is no minus sign.
@@ -438,17 +450,16 @@ final class ShownPage {
     }
   }
 
-  private static void refuseBar(ElementStyle style, Around inside, Element element) {
+  private static void refuseBar(Element element, Around inside, Around outer) {
+    ElementStyle style = inside.style;
     if (style.isOutOfFlow()
         && !inside.isConcealed
         && inside.look.ink().isVisible()
         && !style.get("display").equals("none")
-        && Bars.mayCoverWords(style, element.hasText())) {
+        && Bars.mayCoverWords(style, element.hasText(), outer.frame)) {
       throw HttpProblem.badRequest(
-          "A box with a background and position: "
-              + style.get("position")
-              + " may cover words, and only a browser can tell. Take out the box, and any words"
-              + " under it.");
+          "A box with position: absolute may cover words, and only a browser can tell. Take out"
+              + " the box, and any words under it.");
     }
   }
 
