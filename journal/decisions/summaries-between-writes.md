@@ -33,6 +33,18 @@ Only the last was built.
 
 The summaries take under 3 bytes for each span, beside the history's 20, and no budget counts them.
 
+## What it gains
+
+One robot changed two of twenty figures with each PUT, against a story in memory with no cluster. Each build ran once, for at most 40 s, and the parts were not timed apart.
+
+| Writes so far | Before, ms of processor a write | Now, ms of processor a write |
+| --: | --: | --: |
+| 2,000 | 5.7 | 0.36 |
+| 4,000 | 7.5 | 0.26 |
+| 43,000 | not reached | 0.09 |
+
+The last column falls as the JVM compiles. A real write also pays for its ledger and its saves, which do not grow.
+
 ## What still grows
 
 A GET and a proof walk the history, so a robot that reads before each write, as one that sends PATCHes must, pays for that read. So do a PATCH's check of its version, a write to formatted text or to fields, and the search index.

@@ -22,3 +22,17 @@ There is no patch. This is what [the bulk merge](../decisions/merging-in-a-worke
 ## Java laptops
 
 They [read pages as they come](../decisions/pages-as-they-come.md), and that entry says why they have no snapshot.
+
+We profiled `bench open --nodes 3 --scale 0.2 --typists 500` on three cores of a busy machine, once, and found nothing that feeds itself. No change was made.
+
+| Samples of the laptops' process | 120 opens | 120 opens while 100 type |
+| --- | --: | --: |
+| Reading pages | 469 | 467 |
+| Putting the text in order | 95 | 107 |
+| The laptops' own threads | 77 | 530 |
+
+So typing causes no repeated download or merge. It doubles the work, since each laptop that has opened then follows every key, and no method has over a twentieth of the whole.
+The benchmark gives merges a low priority, so on full processors those followers probably starve the opens that remain. A laptop with a processor of its own has no such rival.
+
+Fifty backlogs were not profiled again, because that benchmark could not even type its story on the cores that we had.
+One guess at the colleagues' wait is untested: 63 laptops each write about 12 MB to the disk that the nodes sync. `--scratch /dev/shm` would show it.

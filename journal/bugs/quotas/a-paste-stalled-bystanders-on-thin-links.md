@@ -22,6 +22,8 @@
 | Bytes show that a home is alive | 7,730 | 9 | 7 |
 | Late streams are dropped, and the simulator counts deferred bytes | 3,340 | 9 | 7 |
 
+On real processes, with the tester's script and 24 laptops, the worst key waited 3.1 s. Before, it waited 20.3 s. Each is one run, and the old build shared its three cores with tests for longer.
+
 **Wrong guesses.** We took the streams for the whole cause, and pacing them alone gained nothing. The row of 7,730 ms was the simulator's fault:
 unlike a real connection, it did not count deferred messages as queued, so streams to homes were never paced. We had added the dropping of late streams before we saw that, and did not time the two apart.
 

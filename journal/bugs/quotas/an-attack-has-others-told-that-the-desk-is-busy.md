@@ -19,4 +19,4 @@ The other came at the end of `unread-edits`, which has three pastes of 900 KB se
 Each attack runs on three nodes at once, and the attacker, the six nodes and all laptops share the cores. So a node that keeps one user to a share of its own time can still be short of a processor.
 We took no profile, and did not run it with a core for each node. So we have not ruled out one long turn of a node's core.
 
-**The test.** Only the round itself, since it needs full processors.
+**The test.** The round itself, which needs full processors. `CostlyMessagesTest` shows one user making a node call itself busy, and is expected to fail. [One attempt](../../unfinished/resting-after-a-costly-message.md) gained nothing clear.
