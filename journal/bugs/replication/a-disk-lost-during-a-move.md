@@ -17,3 +17,12 @@ This is still open. It stops the shard until `cluster recover`, and we found no 
 which changes their form on disk, between nodes and in ZooKeeper. The model has no fifth node, so it could not check the rule, and earlier rules about given-up newcomers were wrong until it did.
 
 **The test** is `RecoverAfterTwoMovesTest.oneLostDiskNeedsNoOperatorOnceEveryNodeIsBack`, which is expected to fail.
+
+## A second look
+
+Each scene above has two or more failures, and the simulator [now fails any seed in which one needs the operator](../../decisions/one-failure-at-a-time.md). We worked through two cheaper cures, and built neither.
+
+| Cure | Why not |
+| --- | --- |
+| When D is given up, the slot first goes back to C, by the rule that the model has, and then on to E | C is usually the dead node that D was replacing. In the test it is cut off, so the shard would keep two homes until C is back. |
+| A node that rejoins discards its old copy, so that it is a clean newcomer | It has that copy only because three homes have not confirmed that they hold it (R14). It may be the second copy of a saved edit. |

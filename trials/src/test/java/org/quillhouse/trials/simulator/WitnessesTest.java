@@ -115,6 +115,34 @@ class WitnessesTest {
     assertThat(scene.read(a)).isEqualTo("guilty");
   }
 
+  /// `a` meets the first newcomer only once that has been replaced, and never meets the second.
+  @Test
+  void norDoesOneAfterTwoMovesOfOneSlot() {
+    var twelve = new ScriptedCluster(12, 1);
+    int shard = ScriptedWorld.SHARDS.of(STORY);
+    Author author = twelve.offer(twelve.a, "guilty");
+    twelve.passUntil(() -> twelve.isSaved(author));
+    SimServer first = twelve.spareBeside(twelve.c);
+    SimServer second = twelve.spareBeside(twelve.c, first);
+    twelve.world.cluster.assign(shard, first.member);
+    twelve.join(first, twelve.c);
+    twelve.cut(twelve.a, first);
+    assertThat(twelve.awaitInSync(first, 5_000)).isTrue();
+    twelve.world.cluster.assign(shard, second.member);
+    twelve.join(second, first);
+    twelve.cut(twelve.a, second);
+    assertThat(twelve.awaitInSync(second, 5_000)).isTrue();
+    twelve.mend(twelve.a, first);
+    twelve.pass(4_000);
+
+    twelve.partition();
+    twelve.reboot(twelve.world.cluster.servers());
+    twelve.b.crash(true);
+    twelve.pass(5_000);
+
+    assertThat(twelve.read(twelve.a)).isEqualTo("guilty");
+  }
+
   @Test
   void norDoesOneThatTakesTheSwitchesFirst() {
     saveWithoutB();
