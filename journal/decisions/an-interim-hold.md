@@ -26,6 +26,10 @@ The hold is found from the ledger alone: walk down from the correction until a r
 - **The cursor carries the waiting correction, and looks it up on each page.** The hold would have come with every page, and ended every long poll at once. A cursor now marks the entries whose ledger it has read.
   That mark also showed [another bug](../bugs/wire-scripts-and-backups/a-kill-waited-behind-words-for-confirm.md).
 
+## On real nodes
+
+The independent check's `rebuild` held at seed 7301, on six nodes and three busy cores, with 15 such holds. Its judge accepts one only if its revision lies between all that is older than the loss and all newer words.
+
 ## What it costs, and what is left
 
 - A customer that never had the item gets one more hold to ignore. A pushed customer that was still owed older words skips those, and gets the correction.
