@@ -27,6 +27,18 @@ On real processes, with the tester's script and 24 laptops, the worst key waited
 **Wrong guesses.** We took the streams for the whole cause, and pacing them alone gained nothing. The row of 7,730 ms was the simulator's fault:
 unlike a real connection, it did not count deferred messages as queued, so streams to homes were never paced. We had added the dropping of late streams before we saw that, and did not time the two apart.
 
+**A fourth cause** showed when we attacked that fix with four pastes in a row, of 1.5 MB each. A relay went out whole, pings waited behind it, the node hung up, and its next connection began with the same relay.
+`PacedRelay` now sends a large one only while the connection has no queue, and leaves out what has been voted for meanwhile.
+
+| Four pastes, simulated once | Before any fix | With the first three | With all four |
+| --- | --: | --: | --: |
+| Through a guest: saved, s | never | never | 40 |
+| Its bystanders' worst key, s | over 370 | over 390 | 3.2 |
+| Through a home: saved, s | 35 | 36 | 44 |
+| Its bystanders' worst key, s | 7.5 | 10.6 | 4.2 |
+
+The links need 24 s for them. Some are still sent twice, probably because dropping a late stream also ends the subscription that carries the next paste.
+
 **What is left.** A key still waits behind one round of a forwarded paste, which is up to 384 KB, and behind what the kernel holds. That is the 3 s.
 
-**Test.** `ThinLinksTest` has one test for each cause, and all three failed before.
+**Test.** `ThinLinksTest` has one test for each cause, and each failed before.

@@ -67,6 +67,25 @@ class ThinLinksTest {
     assertThat(chunkBytes).isLessThan(3L * PASTE_BYTES);
   }
 
+  @Test
+  void pastesInARowThroughAGuestAreSavedAndHoldUpNobody() {
+    Server guest = cluster.servers.stream().filter(it -> !it.isHomeOf("big")).findFirst().get();
+    OpenStory story = cluster.laptop("paster", guest, true).open("big");
+    for (int count = 0; count < 3; count++) {
+      story.insert(0, noise());
+      typeFor(200);
+    }
+
+    typeUntil(() -> story.unsaved() == 0);
+
+    assertThat(slowestKeyMillis).isLessThan(5_000);
+  }
+
+  private static String noise() {
+    int[] noise = new SplittableRandom(1).ints(PASTE_CHARACTERS, 0x4e00, 0x9fff).toArray();
+    return new String(noise, 0, noise.length);
+  }
+
   private OpenStory open(String user, int node, String story) {
     return cluster.laptop(user, cluster.servers.get(node), true).open(story);
   }
@@ -83,8 +102,7 @@ class ThinLinksTest {
   private OpenStory pasteOnAHome() {
     Server home = cluster.servers.stream().filter(it -> it.isHomeOf("big")).findFirst().get();
     OpenStory story = cluster.laptop("paster", home, true).open("big");
-    int[] noise = new SplittableRandom(1).ints(PASTE_CHARACTERS, 0x4e00, 0x9fff).toArray();
-    story.insert(0, new String(noise, 0, noise.length));
+    story.insert(0, noise());
     typeUntil(() -> story.unsaved() == 0);
     return story;
   }

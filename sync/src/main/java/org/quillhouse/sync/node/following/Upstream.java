@@ -1,8 +1,10 @@
 package org.quillhouse.sync.node.following;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.EditLists;
@@ -78,6 +80,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   /// A relay was refused or put off, so [#tick] must relay all that lacks the home's vote.
   private boolean owesRelay;
 
+  private @Nullable PacedRelay pacedRelay;
   private boolean awaitsReportToRelay;
   private @Nullable Report lastReport;
   private long lastProbe;
@@ -304,39 +307,70 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     if (!isHome() || state == State.CLOSED || edits.isEmpty()) {
       return;
     }
-    if (peer.isBackedUp()) {
+    if (peer.isBackedUp() || (isRelayingInRounds() && !isOneRound(edits))) {
       owesRelay = true;
       story.requestTicks();
-    } else {
-      Map<Author, Integer> reported = reportedSteps();
-      var lacking =
-          edits.stream()
-              .filter(e ->
-                  !writeQuorum.hasVoted(slot, e.author(), e.end())
-                      && e.end() > reported.getOrDefault(e.author(), 0));
-      offerKeepingPages(lacking.toList());
+      return;
     }
+    Map<Author, Integer> reported = reportedSteps();
+    List<Edit> lacking =
+        edits.stream()
+            .filter(e -> lacksVote(e) && e.end() > reported.getOrDefault(e.author(), 0))
+            .toList();
+    if (isOneRound(lacking)) {
+      messagesKeepingPages(lacking).forEach(Runnable::run);
+    } else {
+      pacedRelay = new PacedRelay(peer, clock, messagesKeepingPages(lacking));
+      pacedRelay.sendWhatFits();
+    }
+  }
+
+  private boolean lacksVote(Edit edit) {
+    return !writeQuorum.hasVoted(slot, edit.author(), edit.end());
+  }
+
+  private boolean isRelayingInRounds() {
+    return pacedRelay != null && !pacedRelay.isDone();
+  }
+
+  private static boolean isOneRound(List<Edit> edits) {
+    return EditLists.round(edits).size() == edits.size();
   }
 
   /// A whole page goes as the bytes that it came in, which costs this node nothing and the home
   /// little.
-  private void offerKeepingPages(List<Edit> edits) {
+  private List<Runnable> messagesKeepingPages(List<Edit> edits) {
+    var messages = new ArrayList<Runnable>();
     int sent = 0;
     for (int at = 0; at < edits.size(); at = Math.max(at + 1, sent)) {
       AuthorProgress progress = story.replica().get(edits.get(at).author());
       CheckedBatch page = progress.pageAtStartOf(edits.subList(at, edits.size()));
       if (page != null) {
-        offerInRows(edits.subList(sent, at));
-        offer(page.batch(), progress.sumAt(page.end()));
+        addRows(edits.subList(sent, at), messages);
+        messages.add(messageOf(page.edits(), page::batch));
         sent = at + page.edits().size();
       }
     }
-    offerInRows(edits.subList(sent, edits.size()));
+    addRows(edits.subList(sent, edits.size()), messages);
+    return messages;
   }
 
-  private void offerInRows(List<Edit> edits) {
+  private void addRows(List<Edit> edits, List<Runnable> messages) {
     EditLists.cutByAuthor(edits)
-        .forEach(part -> offer(Batch.encode(part), story.replica().checksumAfter(part.getLast())));
+        .forEach(part -> messages.add(messageOf(part, () -> Batch.encode(part))));
+  }
+
+  /// By its turn the edits may have been saved, voted for, or set aside for others with their ids.
+  private Runnable messageOf(List<Edit> edits, Supplier<byte[]> batch) {
+    Edit last = edits.getLast();
+    long checksum = story.replica().checksumAfter(last);
+    return () -> {
+      if (story.replica().awaitsSave(last)
+          && story.replica().checksumAfter(last) == checksum
+          && lacksVote(last)) {
+        offer(batch.get(), checksum);
+      }
+    };
   }
 
   /// How far the home has each author saved, or with the same content as here. A guest offers such
@@ -443,7 +477,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
 
   /// Does what is overdue, and says whether anything may still become so.
   boolean tick() {
-    if (owesRelay && !peer.isBackedUp()) {
+    if (owesRelay && !peer.isBackedUp() && !isRelayingInRounds()) {
       owesRelay = false;
       relay(story.replica().unsaved(_ -> true));
     }
@@ -527,6 +561,9 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
 
   private void forgetSubscription() {
     state = State.CLOSED;
+    if (pacedRelay != null) {
+      pacedRelay.cancel();
+    }
     upstreams.forgetWhatWentAhead();
     lastReport = null;
     download.onUnsubscribed();
