@@ -6,6 +6,6 @@
 
 **Cause.** The page looked for copies that lack a change only when their original was deleted.
 
-**Fix.** The clipboard's token says what the story had at the copy. If the original is gone, a paste claims the colleagues' changes to it since then, and a card opens on the pasted words.
+**Fix.** The clipboard's token says what the story had at the copy. If the original's words are gone, whoever deleted them, or the paste replaces them, a paste claims the colleagues' changes to it since then, and a card opens on the pasted words.
 
 **Test.** `blind-edits.test.ts`. The tester's scene showed it before, and passes.

@@ -14,6 +14,10 @@ Keep left one party twice. Headings under a title row were changed beside an off
 
 A node refuses to accept a suggestion whose labels have changed, since the acceptance is made where no page can claim for it. Headings may stand under two rows of titles.
 
+A second tester got past the first version with Tab or a change of focus just after a sort, and with a heading or a row's name that was retyped before an acceptance. Those count too. Indented paragraphs, which it refused needlessly, do not.
+
 **Test.** `blind-edits.test.ts`. The tester's scenes showed each case before, and pass.
 
-**Limits.** The figure still lands there: it is only kept off the wire. Changes of one's own are claimed only by a restore. A sort that is typed key by key does not stop an acceptance, though its card opens. A table with no row style gets no claims for labels.
+**Limits.** The figure still lands there: it is only kept off the wire. Changes of one's own are claimed only by a restore. A table with no row style gets no claims for labels.
+
+**Cost.** A key in a row where a robot has changed any figure since the caret was placed opens a card, as promise 27 says, and so the table needs a check. In a table with no headings, so does a change to the first row's cell in that column.

@@ -93,6 +93,20 @@ test("a copy that lacks a correction opens a card if it is pasted after its orig
   await ben.cards(["Police said 12 people died."]);
 });
 
+test("so does one that is pasted over its corrected original", async () => {
+  const [ana, ben] = await twoWith("Police said 12 people died.\nThe end.");
+  await ana.select("Police said 12 people died.");
+  await ana.press("ControlOrMeta+c");
+  await replace(ben, "12", "21");
+  await settle(ben, ana);
+  await ana.page.waitForTimeout(2_500);
+  await ana.select("Police said 21 people died.");
+
+  await ana.press("ControlOrMeta+v");
+
+  await ben.cards(["Police said 12 people died."]);
+});
+
 test("two people fill one cell a moment apart", async () => {
   const [ana, ben] = await twoWithRows(UNDECLARED);
   for (const tab of [ana, ben]) await clickCell(tab, 2, 2);
@@ -108,8 +122,10 @@ test("a figure is typed where a colleague has since put another party", async ()
   const [ana, ben] = await twoWithRows(UNDECLARED);
   await clickCell(ana, 2, 2);
   await pasteAt(ben, 1, 0, "Con|12,900\nLab|12,400");
+  await ana.editor.blur();
   await settle(ben, ana);
 
+  await ana.editor.focus();
   await ana.type("22");
 
   await isHeldBack(ana, "Lab|12,400|22");
@@ -196,6 +212,16 @@ test.each<[string, (tab: Tab) => Promise<void>, (tab: Tab) => Promise<void>]>([
     "figure is refused once its row is another party's",
     (tab) => clickCell(tab, 2, 2).then(() => tab.type("22")),
     (tab) => pasteAt(tab, 1, 0, "Con|12,900\nLab|12,400"),
+  ],
+  [
+    "figure is refused once its heading has been retyped",
+    (tab) => clickCell(tab, 2, 2).then(() => tab.type("22")),
+    (tab) => replace(tab, "Seats", "Gains"),
+  ],
+  [
+    "figure is refused once its row's name has been retyped",
+    (tab) => clickCell(tab, 2, 2).then(() => tab.type("22")),
+    (tab) => replace(tab, "Con", "Ref"),
   ],
   [
     "swap of columns is refused once a row has been added",

@@ -73,7 +73,7 @@ test("a crowd that deletes a word one by one, while others write beside it, leav
 
 test("a late delete that has not seen what the rest of its crowd had seen joins the card of that", () => {
   const first = new Reviewer("first").rewrite("[|He did not say so.\nThe end.]");
-  const ana = new Reviewer("ana").receive(first).rewrite("say [so|that]");
+  const ana = new Reviewer("ana").receive(first).rewrite("say [so.\nThe|that.\nAn]");
   const eve = new Reviewer("eve").receive(ana);
   for (let index = 0; index < 20; index++)
     eve.receive(new Reviewer(`u${index}`).receive(ana).rewrite("did [n|]")).cards();

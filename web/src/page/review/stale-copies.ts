@@ -1,8 +1,8 @@
-import type { Text } from "@codemirror/state";
-import type { AttributedText, Author, IdRange, Step, Story } from "../../laptop";
+import type { Text, Transaction } from "@codemirror/state";
+import type { AttributedText, Author, Deed, IdRange, Step, Story } from "../../laptop";
 import type { Origin } from "../origins";
 import { type Range, sentencesOf } from "./sentences";
-import { groupBy, had, rangesOn, stepOf } from "./steps";
+import { groupBy, had, rangesOn } from "./steps";
 import { readBetween } from "./surroundings";
 
 /** Enough on each side of a delete to tell whether it took whole sentences. */
@@ -70,13 +70,14 @@ export function changesThatCopiesLack(
 }
 
 /**
- * The same in the other order: the original has been deleted, and the copy is about to be pasted. This gives the changes
- * among its `origins` that came after the copy, and that were there for whoever deleted them.
+ * The same in the other order: the copy is about to be pasted, and its original's words have been deleted, or are being
+ * replaced. This gives the changes among its `origins` that came after the copy, and were there for whoever removed them.
  *
  * @param firstLater each colleague's first step after the copy
  */
 export function changesThatPasteLacks(
   { replica }: Story,
+  { changes, startState: { doc } }: Transaction,
   origins: readonly Origin[],
   firstLater: (author: Author) => number,
 ): IdRange[] {
@@ -85,18 +86,28 @@ export function changesThatPasteLacks(
   );
   const [first, last] = [known[0]?.first, known.at(-1)?.last];
   const place = first && last && replica.rangeOf(first, last);
-  if (!place || place.from < place.to || replica.precedes(last, first)) return [];
+  if (place?.section !== "body" || !first || !last || replica.precedes(last, first)) return [];
+  const hasWords = (from: number, to: number) =>
+    /\S/.test(doc.sliceString(Math.max(from, place.from), Math.min(to, place.to)));
+  let isLeft = false;
+  changes.iterGaps((from, _, length) => {
+    isLeft ||= hasWords(from, from + length);
+  });
+  if (isLeft) return [];
   const { stretches } = readBetween(replica, { first, last }, { isPast: () => false }, Infinity);
-  const removal = stretches
-    .flatMap(({ deleted }) => deleted)
-    .reduce<Step | undefined>((a, b) => (a && a.burst > b.burst ? a : b), undefined);
-  // An unaware change has a card already, and whoever removed the words last has changed none.
-  const isLacked = ({ author, to }: IdRange) =>
-    to > firstLater(author) &&
-    removal !== undefined &&
-    author !== removal.author &&
-    had(replica, removal, stepOf(replica, author, to - 1));
-  return stretches.flatMap((stretch) => rangesOn(stretch)).filter(isLacked);
+  const removal = hasWords(place.from, place.to)
+    ? undefined
+    : stretches
+        .flatMap(({ deleted }) => deleted)
+        .reduce<Deed | undefined>((a, b) => (a && a.burst > b.burst ? a : b), undefined);
+  // A change that was unaware of the removal has a card already.
+  const isLacked = (deed: Deed) =>
+    deed.step >= firstLater(deed.author) &&
+    (!removal || (deed.leadingBurst !== removal.leadingBurst && had(replica, removal, deed)));
+  return stretches.flatMap((stretch) => {
+    const deeds = [stretch.typedLast, ...stretch.deleted];
+    return rangesOn(stretch).filter((_, at) => isLacked(deeds[at] as Deed));
+  });
 }
 
 /** If a copy has both wordings, the shorter is only a part of the longer. */

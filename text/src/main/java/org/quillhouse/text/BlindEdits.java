@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.quillhouse.text.TableChecks.StepSet;
 import org.quillhouse.text.TableCrossings.Blind;
+import org.quillhouse.text.TableSteps.Line;
 import org.quillhouse.text.TableSteps.Touch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.IdRange;
@@ -25,7 +26,8 @@ final class BlindEdits {
   }
 
   Stream<Touch> in(Table table) {
-    if (edits.isEmpty()) {
+    // Indented paragraphs have no second cell for a figure to stray into.
+    if (edits.isEmpty() || table.rows.stream().allMatch(Line::isTitle)) {
       return Stream.empty();
     }
     Map<Author, StepSet> all = new HashMap<>();

@@ -52,6 +52,9 @@ public final class TableCrossings {
 
   private static final int WORK_A_TOUCH = 12;
 
+  /// A longer cell is prose, as in a transcript with a tab after each speaker.
+  private static final int LONGEST_LABEL = 80;
+
   /// None can have seen one that follows it.
   private static final Comparator<Action> IN_ORDER =
       Comparator.<Action>comparingInt(it -> it.lamport)
@@ -188,6 +191,7 @@ public final class TableCrossings {
   /// - It changed the table's columns, and a change brings a tab.
   /// - Its transaction changed the row of a change, and typed letters in the headings, as a swap of
   ///   columns does, or in that row and another, as a sort does.
+  /// - It changed letters in the heading of a change's column, or in the first cell of its row.
   /// - It is in a table whose headings the suggestion changes together with other rows.
   public static boolean haveLabelsChanged(TextSnapshot story, List<Change> changes, Id step) {
     var crossings = new TableCrossings(story, List.of(), WORK);
@@ -221,7 +225,17 @@ public final class TableCrossings {
     }
     Set<Long> swaps = transactionsOf(lettersTypedIn(headings));
     Set<Long> sorts = transactionsOf(spanningRows(rows, row -> lettersTypedIn(rows.get(row))));
+    Set<Integer> columns = new HashSet<>();
     for (Line row : changed) {
+      if (row.number > headings.number) {
+        List<Integer> own =
+            changes.stream()
+                .filter(it -> row.from <= it.from && it.from <= row.to)
+                .map(it -> row.columnAt(it.from))
+                .toList();
+        columns.addAll(own);
+        steps.addAll(own.contains(0) ? List.of() : rewordings(row, 0));
+      }
       for (Touch touch : row.number == headings.number ? List.<Touch>of() : row.inside) {
         long key = key(touch.log(), touch.last());
         if (swaps.contains(key) || (sorts.contains(key) && touch.hasLetter())) {
@@ -229,7 +243,21 @@ public final class TableCrossings {
         }
       }
     }
+    columns.forEach(column -> steps.addAll(rewordings(headings, column)));
     return steps;
+  }
+
+  /// The steps on a label's letters, but not on those of a deleted row or column that lie there.
+  private static List<Touch> rewordings(Line row, int column) {
+    if (row.lengthOfCell(column) > LONGEST_LABEL) {
+      return List.of();
+    }
+    Set<Long> removals =
+        transactionsOf(row.inside.stream().filter(it -> it.isOnTab() && !it.isInsert()).toList());
+    return row.inCell(column).stream()
+        .filter(
+            it -> it.hasLetter() && !it.isOnTab() && !removals.contains(key(it.log(), it.last())))
+        .toList();
   }
 
   private static List<Touch> lettersTypedIn(Line row) {

@@ -63,6 +63,9 @@ final class TableSteps {
     }
   }
 
+  /// A visible tab, which is a step in the `range`th of its line's characters.
+  private record Tab(int range, int step, int position) {}
+
   static final class Line {
     /// Its visible characters, by their positions.
     final int from;
@@ -80,6 +83,9 @@ final class TableSteps {
     private final List<IdRange> characters = new ArrayList<>(2);
     boolean isRow;
 
+    /// Only [#touching] notes them.
+    private final List<Tab> tabs = new ArrayList<>(0);
+
     /// How many of its cells have more than spaces, and whether the last does.
     private int filledCells;
 
@@ -95,6 +101,40 @@ final class TableSteps {
     /// Whether it has too few words to be a table's headings.
     boolean isTitle() {
       return filledCells < 2;
+    }
+
+    int columnAt(int position) {
+      return (int) tabs.stream().filter(it -> it.position < position).count();
+    }
+
+    int lengthOfCell(int column) {
+      if (column > tabs.size()) {
+        return 0;
+      }
+      int start = column == 0 ? from : tabs.get(column - 1).position + 1;
+      return (column == tabs.size() ? to : tabs.get(column).position) - start;
+    }
+
+    /// The steps on a cell's characters, deleted ones too.
+    List<Touch> inCell(int column) {
+      Map<Author, TableChecks.StepSet> cell = new HashMap<>();
+      Tab before = column > 0 && column <= tabs.size() ? tabs.get(column - 1) : null;
+      Tab after = column < tabs.size() ? tabs.get(column) : null;
+      int end = after != null ? after.range + 1 : column > tabs.size() ? 0 : characters.size();
+      for (int index = before == null ? 0 : before.range; index < end; index++) {
+        IdRange range = characters.get(index);
+        int low = before != null && before.range == index ? before.step + 1 : range.from();
+        int high = after != null && after.range == index ? after.step : range.to();
+        if (low < high) {
+          cell.computeIfAbsent(range.author(), _ -> new TableChecks.StepSet()).add(low, high);
+        }
+      }
+      return inside.stream()
+          .filter(it ->
+              cell.containsKey(it.owner.author)
+                  && cell.get(it.owner.author)
+                      .overlaps(it.character, it.character + it.to - it.from))
+          .toList();
     }
 
     private void countCells(String text, int start, int end) {
@@ -248,6 +288,9 @@ final class TableSteps {
       int count = text.codePointCount(at, end);
       if (count > 0) {
         line.characters.add(new IdRange(characters.author(), step, step + count));
+        if (areVisible && !wantsAll) {
+          noteTabs(text, at, end, step);
+        }
         line.isRow |= text.indexOf('\t', at, end) >= 0;
         line.to += areVisible ? count : 0;
         line.countCells(text, at, areVisible ? end : at);
@@ -261,6 +304,14 @@ final class TableSteps {
         step++;
       }
       at = end + 1;
+    }
+  }
+
+  private void noteTabs(String text, int start, int end, int step) {
+    int count = 0;
+    for (int at = start, tab; (tab = text.indexOf('\t', at, end)) >= 0; at = tab + 1, count++) {
+      count += text.codePointCount(at, tab);
+      line.tabs.add(new Tab(line.characters.size() - 1, step + count, line.to + count));
     }
   }
 
