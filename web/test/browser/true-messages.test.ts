@@ -80,12 +80,42 @@ test("a laptop's own list says which filters it cannot apply", async () => {
   await ana.readyForOffline();
   ana.proxy.cut();
 
-  await ana.page.goto(`${cluster.node(0).url}/?view=for-me&desk=sport`);
+  await ana.page.goto(`${cluster.node(0).url}/?view=for-me&writer=ben`);
 
-  await sees(ana, "They are not filtered by For me and Desk");
+  await sees(ana, "They are not filtered by For me and Writer");
 });
 
-knownBug("a laptop's own list leaves out another desk's story", /listed offline/, async () => {
+test("a laptop's own list is filtered by desk, assignee and language", async () => {
+  const ana = await withStory();
+  await fetch(`${cluster.node(0).url}/api/stories/${story}/fields`, {
+    method: "PATCH",
+    headers: { Authorization: `Bearer ${tokenOf("ana")}` },
+    body: JSON.stringify({ desk: "Sport", assignee: "ben", language: "en-GB" }),
+  });
+  await ana.button(/^Desk: Sport/).waitFor();
+  await ana.editor.press("x");
+  await ana.says("Saved");
+  await ana.readyForOffline();
+  ana.proxy.cut();
+  await ana.page.goto(cluster.node(0).url);
+  await sees(ana, "These are the stories on this laptop.");
+  await rowOf(ana).waitFor();
+  await ana.button("More filters").click();
+
+  for (const [label, other, own] of [
+    ["Desk", "croquet", "sport"],
+    ["Assignee", "be", "Ben"],
+    ["Language", "en-US", "EN"],
+  ] as const) {
+    await ana.page.getByLabel(label, { exact: true }).fill(other);
+    await expect.poll(() => rowOf(ana).count()).toBe(0);
+    await ana.page.getByLabel(label, { exact: true }).fill(own);
+    await rowOf(ana).waitFor();
+  }
+  expect(await ana.page.getByText("not filtered").count()).toBe(0);
+});
+
+knownBug("a laptop's own list leaves out another writer's story", /listed offline/, async () => {
   const ana = await withStory();
   await ana.readyForOffline();
   ana.proxy.cut();
@@ -94,9 +124,9 @@ knownBug("a laptop's own list leaves out another desk's story", /listed offline/
   await rowOf(ana).waitFor();
 
   await ana.button("More filters").click();
-  await ana.page.getByLabel("Desk", { exact: true }).fill("croquet");
+  await ana.page.getByLabel("Writer", { exact: true }).fill("nobody");
   // The list is drawn in the same turn as its address is set.
-  await ana.page.waitForURL(/desk=croquet/);
+  await ana.page.waitForURL(/writer=nobody/);
 
   expect(await rowOf(ana).count(), "listed offline").toBe(0);
 });

@@ -199,8 +199,8 @@ function revisionFor({ header, batches }: SpareWrite, present: LogHeader | undef
   const userSteps = { ...present?.userSteps };
   for (const [nonce, count] of Object.entries(header.userSteps ?? {}))
     userSteps[nonce] = Math.max(count, userSteps[nonce] ?? 0);
-  const { slug, state, urgency, headline, opening, changedAtMillis } = header;
-  const summary = { slug, state, urgency, headline, opening, changedAtMillis };
+  const { slug, state, urgency, routing, headline, opening, changedAtMillis } = header;
+  const summary = { slug, state, urgency, routing, headline, opening, changedAtMillis };
   const base = present ?? header;
   const unsaved = unsavedIn(tallies) + owedIn(base.owed ?? {});
   return {

@@ -9,9 +9,10 @@ export interface StorySummary {
   id: string;
   slug: string;
   headline: string;
-  /** An older header lacks these two. */
+  /** An older header lacks these three. */
   state?: StoryState;
   urgency?: string;
+  routing?: Record<"desk" | "assignee" | "language", string>;
   /** About the first 200 characters. */
   opening: string;
   changedAtMillis: number;

@@ -1,3 +1,4 @@
+import type { StorySummary } from "../../laptop";
 import { button, element, say } from "../element";
 import { offerKnownNames } from "../known-names";
 import { fetchTopics, topicOptions } from "../topics";
@@ -22,6 +23,10 @@ const WIRE = {
   killed: "Killed",
 };
 type Name = keyof typeof LABELS;
+
+/** Those for which a laptop keeps the facts. */
+const ROUTING = ["desk", "assignee", "language"] as const;
+const folded = (value: string) => value.trim().toLowerCase().normalize();
 
 /** The list's filters by desk, person, language, subject, state on the wire and date, and its order. */
 export class DeskFilters {
@@ -56,10 +61,23 @@ export class DeskFilters {
     say(this.opener, set > 0 ? `More filters · ${set}` : "More filters");
   }
 
-  /** The labels of those that leave stories out. */
-  get narrowing(): string[] {
+  /** The labels of those that leave stories out, and that cannot be applied to all of these. */
+  undecidedFor(stories: readonly StorySummary[]): string[] {
+    const decided: Name[] = ["order", ...(stories.every(({ routing }) => routing) ? ROUTING : [])];
     return (Object.keys(this.values) as Name[]).flatMap((name) =>
-      name === "order" ? [] : LABELS[name],
+      decided.includes(name) ? [] : LABELS[name],
+    );
+  }
+
+  /** Those of a laptop's stories that are not known to fail. `en` includes `en-GB`, as at the desk. */
+  passing(stories: readonly StorySummary[]): StorySummary[] {
+    const { values } = this;
+    return stories.filter(({ routing }) =>
+      ROUTING.every((name) => {
+        if (!routing || !values[name]) return true;
+        const [wanted, own] = [folded(values[name]), folded(routing[name])];
+        return own === wanted || (name === "language" && own.startsWith(`${wanted}-`));
+      }),
     );
   }
 

@@ -282,7 +282,10 @@ export class StoryFinder {
 
   /** The labels of the filters in use for which this laptop's own list lacks the facts. */
   #filtersOfDesk(views: View[]): string[] {
-    return [...(views.includes(this.#view) ? [VIEWS[this.#view]] : []), ...this.#filters.narrowing];
+    return [
+      ...(views.includes(this.#view) ? [VIEWS[this.#view]] : []),
+      ...this.#filters.undecidedFor(this.#local),
+    ];
   }
 
   /** The cluster's rows, after any others that have unsaved edits and are known to pass the filters. */
@@ -305,7 +308,8 @@ export class StoryFinder {
       const hasAll = (terms: string[]) => terms.every((term) => words.has(term));
       return hasAll(wanted) && !ruledOut.some(hasAll);
     };
-    return (this.#words ? this.#local.filter(matches) : this.#local)
+    return this.#filters
+      .passing(this.#words ? this.#local.filter(matches) : this.#local)
       .toSorted((a, b) => b.changedAtMillis - a.changedAtMillis)
       .map(({ opening, ...story }) => ({ ...UNKNOWN_HERE, ...story, excerpt: opening }))
       .filter((row) => this.#passesFilters(row));
