@@ -8,7 +8,7 @@ import { Machine } from "./support/machine";
 
 const { MORE, OFFER_STANDALONE, OPEN, WATCH } = RequestTag;
 const { REJECTED, HOMES, LIVE, EDITS, REFUSED, SAVED, BUSY } = ReplyTag;
-const { PONG, ELSEWHERE, NEARER, SUSPECTED } = ReplyTag;
+const { PONG, ELSEWHERE, NEARER, SUSPECTED, UPLOADED } = ReplyTag;
 
 /** A tab that reads from a1, of a story whose homes are a1, c1 and b1 in that order. */
 async function tabWithStandby() {
@@ -253,6 +253,24 @@ test("sent to its standby's rack, a tab keeps the node that it left as the stand
   fixture.last.welcome(["a1", "c1", "c2"]);
 
   expect([laptop.node, current.isClosed, standby.isClosed]).toEqual(["c2", false, true]);
+});
+
+test("a tab moves to a nearer node only once its upload is saved", async () => {
+  const { fixture, laptop, story, current } = await tabWithStandby();
+  current.members("a1", "c1", "c2");
+  story.insert(0, "x".repeat(1_000_000));
+  fixture.pass(2);
+  const { nonce } = [...story.counts().keys()][0] as Author;
+  const upTo = (count: number) => new ByteWriter().writeLong(nonce).writeVarint(count).toBytes();
+  current.say(UPLOADED, 1, ...upTo(900_000), 0);
+
+  current.say(NEARER, 1, ...new ByteWriter().writeString("c2").toBytes());
+  expect(fixture.dialled).not.toContain("c2");
+  fixture.pass(20);
+  current.say(SAVED, 1, 1, ...upTo(1_000_000));
+  fixture.last.welcome(["a1", "c1", "c2"]);
+
+  expect([laptop.node, story.isAcknowledged]).toEqual(["c2", true]);
 });
 
 test("a standby that answers no ping is replaced by one in the third rack", async () => {

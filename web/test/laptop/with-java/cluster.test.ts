@@ -401,7 +401,7 @@ function noise(length: number): string {
 test("an upload that breaks off saves nothing, and goes on at the node that has its parts", async () => {
   const paste = noise(1_000_000);
   const line = new Line();
-  // A second or two after an open, a node may advise a move, which would begin the upload anew.
+  // A second or two after an open, a node may advise a move, which can come before any part is confirmed.
   line.droppedTag = ReplyTag.NEARER;
   const { tab, editor } = await typing(machineOf("ana"), line);
   line.cutWhen = () => line.sentBytes > 1_600_000;
