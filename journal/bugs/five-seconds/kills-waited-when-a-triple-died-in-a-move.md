@@ -26,4 +26,6 @@ These are four kills in turn, from the editor to a waiting customer. Each row is
 **Wrong guesses.** We thought that a spare lane on the stuck homes would be rare. But the write that had been overtaken went on to open one, so it is now cancelled.
 Our first version also let any slow poll be overtaken, and counted nothing as delayed. `WireWithoutATripleTest` caught that on a cold node.
 
+A tester saw by reading that a hold whose lifting is delayed comes with every page, and would have overtaken the main lane for good. Only a stop that the cursor has not seen does so (`aHoldThatComesWithEveryPage…`).
+
 **Test.** `FeedLanesTest.aKillWaitsForNoTimeoutAtHomesThatAnswerAndCannotSave`, in which such homes never answer at all.

@@ -249,13 +249,14 @@ function judgeRebuilds({ rebuilds, about }, { check }) {
       && book.losses.some(({ safe, lost, rebuilding }) => entry.sent > safe && entry.sent < lost && entry.signedAt > rebuilding && entry.attempts.some(({ sent }) => sent > rebuilding && sent < given));
     const looksLost = entry => /^410/.test(entry.refused) && !isStop(entry) && book.losses.some(({ rebuilt }) => entry.sent > rebuilt && entry.signedAt < rebuilt);
     const isKnownOut = words => !mayBeLost(words) && !mayBeHeld(words) && known.firstListed.has(words.id);
-    const listings = book.polls.flatMap(poll => poll.items.map(item => ({ ...item, who: poll.who, answered: poll.answered, entry: byReason.get(item.reason) ?? known.bareStop(item, isKnownOut), how: `was listed by ${poll.node}` })));
+    const listings = book.polls.flatMap(poll => poll.items.map(item => ({ ...item, who: poll.who, asked: poll.asked, answered: poll.answered, entry: byReason.get(item.reason) ?? known.bareStop(item, isKnownOut), how: `was listed by ${poll.node}` })));
     const served = book.fetches.filter(fetch => fetch.status === 200 && byId.has(fetch.id)).map(fetch => ({ ...fetch, words: sha256(fetch.text), entry: byId.get(fetch.id), how: `was served by ${fetch.node}` }));
     // While a correction waits for `confirm`, a bare hold stands between all that is older than the loss and all that is newer.
-    const isInterimHold = ({ id, kind, uri, revision, reason, fields }) => {
+    const isInterimHold = ({ id, kind, uri, revision, reason, fields, asked, answered }) => {
       const correction = id.endsWith('-wait') && byId.get(id.slice(0, -'-wait'.length));
       const loss = correction && book.losses.findLast(({ rebuilding }) => rebuilding < correction.acknowledged);
       return loss && correction.kind === 'correction' && correction.answer.uri === uri && kind === 'hold' && !reason && !fields?.slug && !fields?.headline
+        && !(asked > loss.confirmed) && known.mayHaveEnded(correction, answered) && !known.isWithdrawn(correction) && !last.get(correction.id)?.withdrawn
         && known.items.get(uri).every(each => (each.acknowledged < loss.rebuilding ? revisionOf(each) < revision : revisionOf(each) > revision || isStop(each)));
     };
     for (const { entry, id, how, answered, words } of [...listings.filter(item => !isInterimHold(item)), ...served]) {

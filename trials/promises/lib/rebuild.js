@@ -68,6 +68,7 @@ async function loseAndRebuild(desk, name, random, lostOf) {
   });
 
   await confirmLoss(cluster, { label: `${name}-rebuild`, book, stories, safe: loss.safe, since: loss.rebuilt, pushes });
+  loss.confirmed = now();
 
   await homes[0].kill();
   await homes[0].rollBack();

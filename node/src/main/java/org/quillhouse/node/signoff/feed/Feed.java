@@ -115,14 +115,24 @@ public final class Feed {
     Forked<Page> spares = null;
     while (!whole.endsWithin(PATIENCE)) {
       if (spares == null || spares.endsWithin(Duration.ZERO)) {
-        if (spares != null
-            && spares.join().items().stream().anyMatch(it -> !it.kind().hasWords())) {
+        if (spares != null && hasNewStop(spares.join(), cursor)) {
           return spares.join();
         }
         spares = new Forked<>(() -> pageOfSpares(cursor, readership, survey, now));
       }
     }
     return whole.join();
+  }
+
+  /// A hold comes with every page while its lifting is delayed, and must not starve the main lane.
+  private static boolean hasNewStop(Page page, FeedCursor from) {
+    List<String> seen =
+        from.lanes().values().stream()
+            .flatMap(it -> it.delayed().stream())
+            .filter(LaneCursor.Entry::isRead)
+            .map(LaneCursor.Entry::id)
+            .toList();
+    return page.items().stream().anyMatch(it -> !it.kind().hasWords() && !seen.contains(it.id()));
   }
 
   /// Reads only those that have all their homes, since any other may be as slow as the main lane.

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.quillhouse.node.signoff.FakeWire;
 import org.quillhouse.node.signoff.FakeWire.Customer;
 import org.quillhouse.node.signoff.FakeWire.FakeNode;
+import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.sync.Shards;
@@ -184,6 +186,40 @@ class FeedLanesTest {
     SignOffSummary later = wire.sign(wire.release(story));
     assertThat(customer.idsAt(NOON)).contains(later.id());
     assertThat(customer.delayed).isZero();
+  }
+
+  @Test
+  void aHoldThatComesWithEveryPageDoesNotKeepOvertakingASlowMainLane() throws Exception {
+    String story = storyOn(it -> !it.equals(tripleOf("_wire.0")));
+    SignOffSummary held = wire.sign(wire.release(story));
+    SignOffSummary killed = wire.sign(wire.release(story));
+    customer.poll();
+    down.add(tripleOf("_wire.0"));
+    wire.sign(wire.next(SignOffKind.RELEASE, wire.sign(wire.next(SignOffKind.HOLD, held))));
+    down.clear();
+    customer.readership =
+        () ->
+            (id, signOffs) ->
+                signOffs.find(id).filter(it -> !it.kind().hasWords()).isPresent()
+                    ? Readership.Share.GIVEN
+                    : Readership.Share.DELAYED;
+    customer.poll();
+    SignOffSummary kill = wire.sign(wire.next(KILL, killed));
+    var spareReads = new AtomicInteger();
+    var isOver = new CompletableFuture<Boolean>();
+    wire.lacksAHome = it -> tripleOf(it).equals(tripleOf("_wire.0"));
+    wire.beforeUse =
+        it -> {
+          if (it.equals("_wire.0")) {
+            isOver.join();
+          } else if (it.startsWith("_wire.0@") && spareReads.incrementAndGet() > 3) {
+            isOver.complete(true);
+          }
+        };
+
+    Feed.Page page = wire.node().feed.after(customer.cursor, customer.readership, NOON);
+
+    assertThat(page.items()).map(SignOffSummary::id).contains(kill.id());
   }
 
   @Test
