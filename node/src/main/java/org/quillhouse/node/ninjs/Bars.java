@@ -2,6 +2,10 @@ package org.quillhouse.node.ninjs;
 
 import java.util.Set;
 import org.jsoup.nodes.Element;
+import org.jsoup.nodes.TextNode;
+import org.jsoup.select.NodeFilter;
+import org.jsoup.select.NodeFilter.FilterResult;
+import org.jsoup.select.NodeTraversor;
 
 /// Whether an element is a bar that is laid over words, as a redaction is: an opaque box with
 /// `position: absolute`, large enough for two letters, in an element that has words, and not in
@@ -9,11 +13,31 @@ import org.jsoup.nodes.Element;
 /// knows.
 final class Bars {
   /// The nearest positioned element around a box, from whose edges that is placed.
+  ///
+  /// @param element the nearest such that is a block in the flow, since a layer or an anchor has no
+  ///   room of its own
   record Frame(Element element, ElementStyle style) {
-    Frame inner(Element child, ElementStyle own) {
-      return own.isOutOfFlow() || own.get("position").equals("relative")
-          ? new Frame(child, own)
+    Frame inner(Element child, ElementStyle own, boolean hasSize) {
+      if (own.isOutOfFlow()) {
+        return new Frame(element, own);
+      }
+      return own.get("position").equals("relative")
+          ? new Frame(hasSize ? child : element, own)
           : this;
+    }
+
+    boolean hasWordsOutside(Element box, ReadingCost cost) {
+      NodeFilter search =
+          (node, _) -> {
+            cost.step();
+            if (node == box) {
+              return FilterResult.SKIP_ENTIRELY;
+            }
+            return node instanceof TextNode text && !text.isBlank()
+                ? FilterResult.STOP
+                : FilterResult.CONTINUE;
+          };
+      return NodeTraversor.filter(search, element) == FilterResult.STOP;
     }
   }
 
@@ -22,6 +46,8 @@ final class Bars {
 
   private Bars() {}
 
+  /// Whether it would, if its frame has any.
+  ///
   /// @param hasWords then padding alone makes it a badge, and no bar
   static boolean mayCoverWords(ElementStyle style, boolean hasWords, Frame frame) {
     if (!style.get("position").equals("absolute")
@@ -41,8 +67,7 @@ final class Bars {
         && !isAtEdge(style, frame, "left", width)
         && !isAtEdge(style, frame, "right", width)
         && !isAtEdge(style, frame, "top", height + border)
-        && !isAtEdge(style, frame, "bottom", height + border)
-        && frame.element.hasText();
+        && !isAtEdge(style, frame, "bottom", height + border);
   }
 
   /// Whether it ends before the frame's words begin, seen from one side.

@@ -387,7 +387,7 @@ final class ShownPage {
         box.look,
         style,
         box.display == Display.INLINE ? outer.block : box,
-        outer.frame.inner(element, style),
+        outer.frame.inner(element, style, hasSize),
         HtmlTags.LISTS.contains(element.normalName()) ? new HtmlList(element) : outer.list,
         box.display == Display.INLINE
             || HtmlTags.RUNNING_TEXT.contains(element.normalName())
@@ -450,13 +450,14 @@ final class ShownPage {
     }
   }
 
-  private static void refuseBar(Element element, Around inside, Around outer) {
+  private void refuseBar(Element element, Around inside, Around outer) {
     ElementStyle style = inside.style;
     if (style.isOutOfFlow()
         && !inside.isConcealed
         && inside.look.ink().isVisible()
         && !style.get("display").equals("none")
-        && Bars.mayCoverWords(style, element.hasText(), outer.frame)) {
+        && Bars.mayCoverWords(style, element.hasText(), outer.frame)
+        && outer.frame.hasWordsOutside(element, cost)) {
       throw HttpProblem.badRequest(
           "A box with position: absolute may cover words, and only a browser can tell. Take out"
               + " the box, and any words under it.");
