@@ -12,7 +12,7 @@
 | Others' pages always count, 30 seeds | 270 | 4,920 to 5,160 |
 | **They count while saves are slow**, 20 seeds | 330 | 4,500 to 4,740 |
 
-The second row failed another test: with quick saves and one page each, the nodes stood idle between pages. The last column has three seeds.
+Sixty further seeds of the chosen rule had at most 360 ms. The second row failed another test: with quick saves and one page each, the nodes stood idle between pages. The last column has three seeds.
 
 This does not help fifty real backlogs, which pass the story's bound of 8 MB and so had one page each already.
 
