@@ -36,3 +36,7 @@ In the first hosts' second blackout, the story had 93 pages of about 1,500 edits
 
 So there were two costs, and both grow with the story: 17 µs for each edit, and a round trip for every two pages.
 With the new download, the last step is the story's own homes. On slow machines they were in sync after 2.0 to 2.3 s, and the outage's keys then took one to two seconds to be saved and shown.
+
+## The whole fault run
+
+Does the fault run now pass at full size, with its loads, seeds and limits unchanged? The build also has three pairs of witnesses, which a node needs only among so many nodes, and which a blackout's start waits for.
