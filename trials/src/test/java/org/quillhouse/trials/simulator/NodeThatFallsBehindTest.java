@@ -13,7 +13,6 @@ import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.protocol.ClusterReply;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 import org.quillhouse.trials.simulator.world.EventQueue;
@@ -74,7 +73,6 @@ class NodeThatFallsBehindTest {
   }
 
   @Test
-  @KnownBug("the reader's node")
   void aReaderWhoHasJustComeLeavesWhenTold() {
     Server slow = homes.getFirst();
     seatEverybody(slow);

@@ -78,6 +78,9 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
     boolean isEditor();
 
+    /// Stops telling a laptop that only reads that this node is busy, for which it would wait.
+    void endReadersPatience();
+
     /// Says whether the edits may be taken in, and if not refuses them on `subscriber`.
     boolean mayOffer(LaptopSubscriber subscriber, List<Edit> edits);
 
@@ -190,6 +193,10 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     return stepsAtOpening;
   }
 
+  public boolean hasOffered() {
+    return hasOffered;
+  }
+
   public Steering steering() {
     return steering;
   }
@@ -230,6 +237,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     if (hasOffered && context.clock().nowMillis() - openedAtMillis < PATIENT_MILLIS) {
       super.refuse(true, BEHIND);
     }
+    session.endReadersPatience();
     send(new Reply.Elsewhere(id()));
   }
 

@@ -95,8 +95,9 @@ public abstract class ClusterBenchmark implements Callable<Integer> {
         var barrier = meetOtherParts("127.0.0.1:" + ports.first())) {
       List<Measurements> runs = runAll(barrier);
       if (barrier.isLeader()) {
-        var report =
-            BenchReport.of(spec.name(), Objects.requireNonNull(setup), options, nodes, runs);
+        Setup used =
+            Objects.requireNonNullElseGet(setup, () -> Setup.withoutCluster(options, barrier));
+        var report = BenchReport.of(spec.name(), used, options, nodes, runs);
         var out = spec.commandLine().getOut();
         out.println(
             options.json

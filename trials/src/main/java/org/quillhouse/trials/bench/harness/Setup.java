@@ -13,20 +13,35 @@ import org.quillhouse.trials.cluster.Launcher;
 public record Setup(
     String commit, String machines, boolean tls, int parts, PathCheck.@Nullable Result paths) {
   static Setup of(Testbed testbed) {
-    BenchOptions options = testbed.options();
+    return of(
+        testbed.options(),
+        testbed.isPinned(),
+        testbed.cluster().ca() != null,
+        testbed.barrier(),
+        testbed.paths());
+  }
+
+  /// For a benchmark that has measured only a rival, which always has TLS.
+  static Setup withoutCluster(BenchOptions options, Barrier barrier) {
+    return of(options, /* isPinned= */ false, /* tls= */ true, barrier, null);
+  }
+
+  private static Setup of(
+      BenchOptions options,
+      boolean isPinned,
+      boolean tls,
+      Barrier barrier,
+      PathCheck.@Nullable Result paths) {
     String here =
-        "one machine of "
-            + CoreSplit.count()
-            + " cores"
-            + (testbed.isPinned() ? ", nodes pinned" : "");
+        "one machine of " + CoreSplit.count() + " cores" + (isPinned ? ", nodes pinned" : "");
     return new Setup(
         Objects.requireNonNullElseGet(
             options.commit,
             () ->
                 Launcher.commit(Objects.requireNonNullElseGet(options.nodesFrom, Launcher::root))),
         Objects.requireNonNullElse(options.machines, options.dir == null ? here : "not described"),
-        testbed.cluster().ca() != null,
-        testbed.barrier().parts(),
-        testbed.paths());
+        tls,
+        barrier.parts(),
+        paths);
   }
 }
