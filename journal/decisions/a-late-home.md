@@ -22,7 +22,7 @@ The first column is from a run with no node held back, for the third slowest nod
 | **For a late home, at once** | 80, 50, 35 | 119, 89, 83 | 5,600 to 14,000 |
 
 The machines drifted, and each row's first turn fell in a bad half minute, so the ordinary run decides little. The nodes' processor time was the same in all four.
-The trial called a home late from 35% of late votes, which doubled the rounds of pledges in a healthy cluster. The rule as built needs 50%, and [still triples them](../runs/separate-machines-in-0.5.0.md#where-the-time-goes). [It was changed for that reason](back-to-the-speed-of-0.4.0.md).
+The trial called a home late from 35% of late votes, which doubled the rounds of pledges in a healthy cluster. The rule as built needs 50%, and [still triples them](../runs/separate-machines-in-0.5.0.md#where-the-time-goes). [A stricter rule](../unfinished/late-among-all-votes.md) was tried and undone.
 
 A slow home had been sent as many requests to pledge as keys, and only because it was slow. It is now asked only if the other two take four times as long as two votes do.
 An overloaded node keeps the old wait, since [asking sooner there](in-sync-before-opening.md) tripled the rounds.

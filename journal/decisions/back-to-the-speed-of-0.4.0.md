@@ -1,6 +1,6 @@
 # Back to the speed of 0.4.0
 
-An audit's line is written as a laptop writes, and the audit leaves memory at once. A home counts as late only if most of all its votes are.
+An audit's line is written as a laptop writes, and the audit leaves memory at once. A stricter rule for a late home was tried too, and [undone](../unfinished/late-among-all-votes.md) after the timings below.
 
 ## The problem
 
@@ -23,11 +23,32 @@ A write sent its edit and then a probe. The probe found the edit unsaved, which 
 Now the read comes first, and a small audit lingers for half a second. Audits that have waited for a starting node are spread over the rest of their round, where sixteen threads sent them at once.
 
 **The late home.** The rule took the share of late votes among a home's third votes. Under load that is often over a half, and seldom under the quarter that ended the verdict. Saves were no quicker with the rule on.
-Among all its votes, one of two homes that are alike cannot be late for over half. So a home is late from 70% until 50%. We have not timed that beside a really slow machine, and `LateHomeTest` passes unchanged.
+Among all its votes, one of two homes that are alike cannot be late for over half. So we tried calling a home late from 70% until 50%.
+
+## Against 0.4.0
+
+The two builds ran in turn, three times, on the same quiet machine. The new one had all of the above, **the stricter late-home rule included**, and [the fix for a returned node](../bugs/five-seconds/a-returned-node-held-its-watches.md). The build without that rule was not timed.
+
+| Figure | 0.4.0 | New |
+| --- | --- | --- |
+| Five desks: processor time that the host withheld, s | 20, 37, 1,838 | 576, 2, 11 |
+| Generator's lateness p99, ms (void over 5) | 9.5, 10.4, 40 | 20, 3.8, 3.6 |
+| Hot story, saved p50, ms | 11.2, 10.7, 83 | 33, 11.0, 11.0 |
+| Hot story, saved p99, ms | 120, 101, 413 | 246, 81, 94 |
+| Processor time for a key, µs | 533, 548, 573 | 606, 543, 532 |
+| Garbage for a key, kB | 18.6, 19.3, 25.9 | 21.5, 20.1, 20.4 |
+| Largest node, MB | 995, 1,009, 1,024 | 1,032, 1,009, 1,018 |
+| Partial lists | 12, 11, 38 | 0, 0, 0 |
+| A list's p50, ms | 161, 181, 213 | 196, 137, 143 |
+| A list's p99, ms | 2,085, 2,077, 2,238 | 1,452, 896, 798 |
+| `failover`: a rack is killed, worst save above calm, ms | 314, 225, 188 | 292, 509, 129 |
+| The same before the fix for a returned node, in other runs | 340, 112, 196 | 845, 488, 869 |
+
+The host disturbed one run of five desks on each side, and no pair is valid on both. In the other four, saves and memory are level, and a key makes about 7% more garbage, since the audit keeps up. We did not trace the one key of 509 ms.
 
 ## What it costs
 
-A restricted story's open waits for its line, which takes one more round trip between nodes. A home that is late for 50 to 70% of its votes is waited for as in 0.4.0.
+A restricted story's open waits for its line, which takes one more round trip between nodes.
 
 ## What failed, and what was not built
 

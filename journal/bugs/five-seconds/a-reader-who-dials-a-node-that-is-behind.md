@@ -1,4 +1,4 @@
-# Open: a new reader stays on a node that is behind
+# A new reader stayed on a node that is behind
 
 **Found by** the engineer who made [such a node send its laptops away](../../decisions/who-is-behind.md), when a test's laptops ignored that for three seconds.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A laptop gives an overloaded node 10 s. `Elsewhere` only dates the wait back to the welcome, so it moves at once only a laptop that has been there that long. A refusal ends the patience, but a reader has offered nothing to refuse.
 
-**What to try.** The node could turn a `Hello` down while it is behind, but a laptop that may use no other node would then get nothing. A new flag in `Elsewhere` would be exact, and needs a change to both clients. We had no time for either.
+**Fix.** For 1.5 s after it has sent a laptop away, the node tells it that it is not busy, unless the laptop has offered keys. A reader has no use for a gap, and neither client changes.
 
-**Tests.** `NodeThatFallsBehindTest.aReaderWhoHasJustComeLeavesWhenTold`, which is expected to fail.
+**Test.** `NodeThatFallsBehindTest.aReaderWhoHasJustComeLeavesWhenTold`. It was not tried on real processes.

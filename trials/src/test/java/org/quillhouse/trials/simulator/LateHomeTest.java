@@ -77,29 +77,6 @@ class LateHomeTest {
     assertThat(own.node.meter(Meter.PLEDGE_ROUNDS_TOTAL)).isEqualTo(rounds);
   }
 
-  @Test
-  void homesThatAreLateByTurnsAreAlike() {
-    lateByTurns(200);
-    long rounds = own.node.meter(Meter.PLEDGE_ROUNDS_TOTAL);
-
-    lateByTurns(20);
-
-    assertThat(own.node.meter(Meter.PLEDGE_ROUNDS_TOTAL) - rounds).isLessThanOrEqualTo(2 * 20);
-  }
-
-  /// In each turn either home votes last for three keys, and is late for one of those.
-  private void lateByTurns(int turns) {
-    for (int turn = 0; turn < turns; turn++) {
-      for (Server last : List.of(late, cluster.servers.get(1))) {
-        last.host.siteMicros = 1_000 * LATER_MILLIS / 2;
-        slowestOf(1);
-        last.host.siteMicros = 1_000;
-        slowestOf(2);
-        last.host.siteMicros = 0;
-      }
-    }
-  }
-
   /// Types so many keys, each after the last is saved, and returns the longest wait.
   private int slowestOf(int keys) {
     int slowest = 0;

@@ -14,6 +14,7 @@ import org.quillhouse.sync.node.following.FollowedStory;
 import org.quillhouse.sync.node.following.Upstream;
 import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.pacing.LateHome;
 import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.Ballot;
 import org.quillhouse.sync.node.replica.MeasuredParts;
@@ -167,11 +168,11 @@ final class PledgeRound {
       AuthorProgress progress, int count, long nowMillis, boolean isTimed, boolean mayCome) {
     Ballot ballot = progress.ballot();
     int slot = ballot.lastSlot();
-    List<Placement.Home> homes = story.shard().placement().homes();
-    ThirdVoteWaits.Asking asking = waits.whenToAsk(homes.get(slot), mayCome);
+    LateHome third = waits.home(story.shard().placement().homes().get(slot).name());
+    ThirdVoteWaits.Asking asking = waits.whenToAsk(third, mayCome);
     waits.add(
         new ThirdVoteWaits.Wait(
-            this, progress, ballot, count, homes, slot, asking, nowMillis, isTimed));
+            this, progress, ballot, count, slot, third, asking, nowMillis, isTimed));
   }
 
   void ask(List<Vote> votes) {

@@ -10,7 +10,6 @@ import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.quillhouse.sync.CoalescingTimer;
-import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.pacing.LateHome;
 import org.quillhouse.sync.node.pacing.ThirdVoteTimeout;
@@ -35,8 +34,8 @@ public final class ThirdVoteWaits {
       AuthorProgress progress,
       Ballot ballot,
       int count,
-      List<Placement.Home> homes,
       int thirdSlot,
+      LateHome third,
       Asking asking,
       long sinceMillis,
       boolean isTimed) {
@@ -79,14 +78,14 @@ public final class ThirdVoteWaits {
     timeout.onTwoVotes(nowMillis, tookMillis);
   }
 
-  private LateHome home(Placement.Home home) {
-    return homes.computeIfAbsent(home.name(), _ -> new LateHome());
+  LateHome home(String name) {
+    return homes.computeIfAbsent(name, _ -> new LateHome());
   }
 
   /// @param mayCome false if the third home is known to be down, so that there is no use in waiting
-  Asking whenToAsk(Placement.Home third, boolean mayCome) {
+  Asking whenToAsk(LateHome third, boolean mayCome) {
     // An overloaded node has no time for a second round, and may itself be why votes seem late.
-    if (home(third).isLate() && !context.isOverloaded()) {
+    if (third.isLate() && !context.isOverloaded()) {
       return Asking.THE_VOTERS_AT_ONCE;
     }
     return mayCome ? Asking.AFTER_THE_WAIT : Asking.ALL_AT_ONCE;
@@ -128,10 +127,7 @@ public final class ThirdVoteWaits {
 
   private void lookFirst(Wait wait) {
     if (wait.isTimed()) {
-      boolean isLate = wait.ballot().confirmedBy(wait.thirdSlot()) < wait.count();
-      for (int slot = 0; slot < wait.homes().size(); slot++) {
-        home(wait.homes().get(slot)).onVote(isLate && slot == wait.thirdSlot());
-      }
+      wait.third().onThirdVote(wait.ballot().confirmedBy(wait.thirdSlot()) < wait.count());
     }
     if (wait.asking() == Asking.THE_VOTERS_AT_ONCE && wait.isInVain()) {
       awaitingTheVoters.add(wait);
