@@ -12,6 +12,8 @@ We did not widen the take unasked. A copy's note cannot always say whether its w
 
 **What failed.** Our first version looked outside the take's widest range. The oracle showed that "Without its new sentences" then lost a sentence that had been moved to the end of its own paragraph.
 
+A second tester then found three faults in the fix. A moved take that ended in "U.S." still lost " Virgin Islands." unasked, so the rest of its lines is now offered. A row with no letters was not known, so its first cell now names it. And unsent words that merely read the same were called moved, so those that the sign-off's version had are skipped.
+
 **What is left.** A sentence that is moved by typing it again, and changed as well, counts as deleted. The dialog lists it among the changes.
 
 **Tests.** `page/takes.test.ts`, whose oracle follows names through random moves in eight ways of writing, and "a correction names a row that was moved" in `as-shown.test.ts`.

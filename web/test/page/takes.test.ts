@@ -235,6 +235,43 @@ test("moved words are offered with the changes at their ends", async () => {
   expect(eve.dialog("correction")[1]?.text).toMatch(/Police came.\nThe toll is 120$/);
 });
 
+test("a row of figures that a script has moved and changed is not lost unasked", async () => {
+  const eve = new Editor("District\tVotes\n101\t7,100\n102\t8,000");
+  await eve.send(eve.text);
+  eve.replace("101\t7,100\n", "");
+  eve.type(eve.text.length, "\n101\t9,100");
+
+  expect(eve.dialog("correction")[0]).toMatchObject({ isFirst: false, asksOfLess: true });
+});
+
+test.each([
+  ["North\tLab", "\nSouth\tLab\t7"],
+  ["Lab won.", "\nNote 7\nLab won."],
+])("words that already stood beside %s are not taken for its own", async (take, rest) => {
+  const eve = new Editor(take + rest);
+  await eve.send(take);
+  eve.replace("Lab", "Con");
+  eve.replace("7", "8");
+
+  expect(eve.dialog("correction")[0]).toMatchObject({ isFirst: true, asksOfLess: false });
+});
+
+test.each([
+  ["Twelve died in the U.S.", " Virgin Islands."],
+  ["Twelve died.", " They later denied it."],
+  ["มีผู้เสียชีวิต", " 12 คน"],
+])("a correction of the moved take %s asks about what was added to it", async (take, more) => {
+  const eve = new Editor(`${take}\nNotes\n`);
+  await eve.send(take);
+  eve.cut(take)(eve.text.length);
+  eve.type(eve.text.length, more);
+
+  expect(eve.dialog("correction").slice(0, 2)).toMatchObject([
+    { text: take, isFirst: false, asksOfMore: false },
+    { text: take + more, isFirst: true, asksOfMore: true },
+  ]);
+});
+
 test("a note that was moved out before the take went is not taken for its words", async () => {
   const eve = new Editor("One died. Check this. Two live.\n");
   eve.cut("Check this. ")(eve.text.length);

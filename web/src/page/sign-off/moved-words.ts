@@ -4,6 +4,7 @@ import { formsOf } from "../comments/copied-words";
 import { count, quoted } from "../format";
 import { versionNamed } from "../saved-version";
 import type { Range } from "./excerpt";
+import { typedBy } from "./sent-words";
 import { likelySentences, possibleSentences } from "./sentence-ends";
 import type { SignOff } from "./sign-offs";
 import { anchorOf, linesOf, spentBy } from "./takes";
@@ -38,13 +39,24 @@ export function movedWords(
     { from: 0, to: place.from },
     { from: place.to, to: text.length },
   ];
+  const version = earlier.words ? versionNamed(earlier.words.version) : undefined;
+  // Words that stood there when the excerpt went have not come from it.
+  const isNew = ({ from, to }: Range) =>
+    !version ||
+    !typedBy(
+      story.stretches(from, to, () => true),
+      version,
+    ).some((old) => old.from <= from && to <= old.to);
   const again = (sentences.size > 0 ? outside : []).flatMap((side) =>
     sentenceRanges(textOf(side))
       .map(({ from, to }) => ({ from: side.from + from, to: side.from + to }))
-      .filter((it) => sentences.has(textOf(it))),
+      .filter((it) => sentences.has(textOf(it)) && isNew(it)),
   );
   const rows = rowsBeside(text, place).filter((row) =>
-    namesIn(textOf(row)).some((name) => names.has(name)),
+    nameCells(textOf(row)).some(
+      ({ index, 0: name }) =>
+        names.has(name) && isNew({ from: row.from + index, to: row.from + index + name.length }),
+    ),
   );
   const pasted = copiesSince(story, earlier)
     .flatMap((copy) =>
@@ -62,9 +74,9 @@ export function movedWords(
   return [...pasted, ...[...again, ...rows].filter((it) => !isOfOther(it))]
     .sort((a, b) => a.from - b.from || b.to - a.to)
     .filter(({ to }) => {
-      const isNew = to > end;
+      const isBeyond = to > end;
       end = Math.max(end, to);
-      return isNew;
+      return isBeyond;
     });
 }
 
@@ -83,12 +95,16 @@ function sentencesIn(text: string): string[] {
   return sentenceRanges(text).map(({ from, to }) => text.slice(from, to));
 }
 
-/** The cells that have a letter. */
+/** A row's first cell that is not empty, and any others that have a letter. */
+function nameCells(row: string): RegExpExecArray[] {
+  return [...row.matchAll(/[^\t]+/g)].filter(([cell], at) => at === 0 || /\p{L}/u.test(cell));
+}
+
 function namesIn(text: string): string[] {
   return text
     .split("\n")
-    .flatMap((line) => (line.includes("\t") ? line.split("\t") : []))
-    .filter((cell) => /\p{L}/u.test(cell));
+    .flatMap((line) => (line.includes("\t") ? nameCells(line) : []))
+    .map(([name]) => name);
 }
 
 /** The rest of the tables in which a place begins and ends. */

@@ -173,7 +173,7 @@ function placesOf(story: Story, { signOffs }: ItemHistory): Range[] {
 }
 
 /** Where the characters of a version stand. */
-function typedBy(stretches: readonly AttributedText[], version: Version): Range[] {
+export function typedBy(stretches: readonly AttributedText[], version: Version): Range[] {
   const ranges: Range[] = [];
   for (const stretch of stretches) {
     const { at, length, typed, typedLast } = stretch;
@@ -193,7 +193,7 @@ function withItsLines(text: string, place: Range): Range {
 }
 
 /** A tab is kept, since it stands for an empty cell. */
-function trimmed(text: string, range: Range): Range {
+export function trimmed(text: string, range: Range): Range {
   let { from, to } = range;
   if (!/\S/.test(text.slice(from, to))) return { from, to: from };
   const isBlank = (at: number) => /[^\S\t]/.test(text.charAt(at));

@@ -3,11 +3,11 @@ import { count } from "../format";
 import { hull } from "../review/weave";
 import { findExcerpt, looksDeliberate, type Range } from "./excerpt";
 import { movedWords } from "./moved-words";
-import type { SentWords } from "./sent-words";
+import { type SentWords, trimmed } from "./sent-words";
 import { likelySentences, possibleSentences } from "./sentence-ends";
 import { HEADLINE_ALONE } from "./sign-off-history";
 import type { SignOff } from "./sign-offs";
-import { asItNowReads } from "./takes";
+import { asItNowReads, linesOf } from "./takes";
 import { codePoints, type VersionedText } from "./versioned-text";
 
 /** Of the unsent passages that lie before sent words. */
@@ -53,10 +53,12 @@ export function textChoices(
   const wasHeadline = earlier?.words?.to === 0 && (!isUpdate || earlier.excerpt !== null);
   const wasPart = wasHeadline || Boolean(earlier?.excerpt);
   const take = sent.takes.find(({ item }) => item.lastWords.id === earlier?.id);
-  const place = take ?? (earlier?.excerpt && findExcerpt(story, text, earlier.excerpt));
+  const others = sent.takes.filter((it) => it !== take);
+  const found = take ?? (earlier?.excerpt && findExcerpt(story, text, earlier.excerpt));
+  const place = take?.pasted ? withRestOfLines(text, take, others) : found;
   const part =
-    place && earlier?.excerpt && !wasHeadline
-      ? asItNowReads(story, text, earlier.excerpt, place)
+    found && earlier?.excerpt && !wasHeadline
+      ? asItNowReads(story, text, earlier.excerpt, found)
       : undefined;
   const sentText = situation.sentTexts.get(earlier?.id ?? "");
   // Without the text that went out, any growth counts.
@@ -68,7 +70,6 @@ export function textChoices(
       : [likelySentences, possibleSentences].some(
           (split) => split(text.slice(part.from, part.to)).length > split(sentText).length,
         ));
-  const others = sent.takes.filter((it) => it !== take);
   const moved =
     earlier && part ? movedWords(story, text, earlier, sentText ?? "", part, others) : [];
   const own = take?.pasted ?? part;
@@ -113,7 +114,14 @@ export function textChoices(
   const longer = isLonger ? choice("With its new sentences", place) : undefined;
   const withMoved =
     part && (longer?.leftOut ?? moved).length > 0
-      ? choice("With its moved words", hull([longer ?? part, ...moved].filter(isSome)))
+      ? choice(
+          "With its moved words",
+          hull(
+            [longer ?? part, ...moved.map((it) => withRestOfLines(text, it, others))].filter(
+              isSome,
+            ),
+          ),
+        )
       : undefined;
   const whole = text === "" ? undefined : choice("The whole story", { from: 0, to: text.length });
   const selected =
@@ -144,4 +152,14 @@ export function textChoices(
   }
   const hint = whole && !selected ? "To send an excerpt, select it first." : undefined;
   return { choices, first: whole ?? headline, hint };
+}
+
+/** Any of the words beside pasted ones may have been typed against them, up to where another take stands. */
+function withRestOfLines(text: string, words: Range, others: readonly Range[]): Range {
+  let { from, to } = linesOf(text, words);
+  for (const other of others) {
+    if (other.to <= words.from) from = Math.max(from, other.to);
+    if (other.from >= words.to) to = Math.min(to, other.from);
+  }
+  return hull([words, trimmed(text, { from, to })]);
 }
