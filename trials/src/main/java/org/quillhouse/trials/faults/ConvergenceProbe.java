@@ -147,7 +147,7 @@ final class ConvergenceProbe {
       asked.put(
           node.name(),
           CompletableFuture.completedFuture(
-              new ReplicaDigest("no homes: " + homes.status(), null)));
+              new ReplicaDigest("no homes: " + failure(homes.status(), homes.body()), null)));
     }
     Map<String, String> copies = new TreeMap<>();
     Map<String, Long> changedMicros = new TreeMap<>();
@@ -225,6 +225,10 @@ final class ConvergenceProbe {
 
   /// A story with no edits is a 404 on a node and an empty text on a laptop. The two must match.
   private static String digest(int status, String body) {
-    return status == 200 ? Sha256.of(body) : status == 404 ? Sha256.of("") : "status " + status;
+    return status == 200 ? Sha256.of(body) : status == 404 ? Sha256.of("") : failure(status, body);
+  }
+
+  private static String failure(int status, String body) {
+    return "status " + status + (status == 0 ? " (" + body + ")" : "");
   }
 }
