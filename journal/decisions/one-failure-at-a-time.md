@@ -22,7 +22,14 @@ The count is of the shard's last episode, so it also catches a seed whose earlie
 | Runs | Seeds | Needed the operator | After one failure |
 | --- | --: | --: | --: |
 | Ordinary, before the two fixes | 350 | 43 | 0 |
+| Ordinary, new seeds, after them | 4,200 | 520 | 0 |
 | Single failures, before the two fixes | 400 | 19 | 8 |
+| Single failures, the seeds that guided the fixes | 1,200 | 42 | 0 |
+| Single failures, new seeds | 400 | 16 | 1 |
+
+The third column adds up the seeds of each cause. In the runs of single failures, its other seeds had a power cut that cost a disk while some node lacked witnesses. We aimed at 30,000 new seeds, and five busy cores ran about four a second.
+
+**One is left.** In seed 740000288 a node took its slot back before it had finished handing over, since a cut had held that up. A power cut then cost a fellow home's witness. We read it as [the rejoin with an old copy](../bugs/replication/a-disk-lost-during-a-move.md#a-second-look), which is open, and did not stage it. The simulator has no allowance for it.
 
 Our first definition took any power cut that cost a disk for one failure. Of the ten seeds in 200 that then failed, most had a rack with one node, and so no witnesses. One had two deaths 2.4 s apart, of which we had called the first over while the dead node was still a witness.
 

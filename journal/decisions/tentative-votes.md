@@ -37,7 +37,13 @@ With three prompt homes, nothing. When the third vote is late, a script's write 
 | `wipe rollback twice` | 3,327,256 | Holds |
 | `witnesses snapshot_a may_stall` | 5,305,514 | Holds |
 | `move` | 759,393 | Holds |
+| `guest move may_stall` | 10,169,065 | Holds |
+| `guest wipe rollback may_stall` | 37,594,836 | Holds |
+| `guest witnesses snapshot_a may_stall` | 81,351,140 | Holds |
+| The same with `unwitnessed_cancellations` | 13,756,765 | **Loses a saved write** |
 | `wipe pledge_on_tentative_votes` | 1,774,746 | **An empty disk finds two pledges, and never gets in sync** |
+
+The rows without `guest` were run before a vote for the cancellation had to be witnessed, which only takes steps away.
 
 ## What is left
 

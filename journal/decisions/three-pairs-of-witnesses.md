@@ -40,4 +40,4 @@ A busy node sends all six a note twice a second, since a memory that is over 16,
 
 ## What the model showed
 
-`three_pairs` gives the model a list in which any two of three clear, and each of the three stands for a pair. With `one_pair_witnesses` it leaves a saved step on one disk, as it should.
+`three_pairs` gives the model a list in which any two of three clear, and each of the three stands for a pair. `witnesses new_witnesses three_pairs snapshot_a may_stall` holds in 35.8 million states. With `one_pair_witnesses` it leaves a saved step on one disk, as it should.
