@@ -272,6 +272,15 @@ test.each([
   ]);
 });
 
+test("a moved and changed row is known though other rows have each of its names", async () => {
+  const eve = new Editor("North\tCon\t1\nNorth\tLab\t2\nSouth\tLab\t3");
+  await eve.send(eve.text);
+  eve.replace("North\tLab\t2\n", "");
+  eve.type(eve.text.length, "\nNorth\tLab\t9");
+
+  expect(eve.dialog("correction")[0]).toMatchObject({ isFirst: false, asksOfLess: true });
+});
+
 test("a note that was moved out before the take went is not taken for its words", async () => {
   const eve = new Editor("One died. Check this. Two live.\n");
   eve.cut("Check this. ")(eve.text.length);

@@ -55,7 +55,8 @@ export function movedWords(
   const rows = rowsBeside(text, place).filter((row) =>
     nameCells(textOf(row)).some(
       ({ index, 0: name }) =>
-        names.has(name) && isNew({ from: row.from + index, to: row.from + index + name.length }),
+        (names.has(name) || names.has(jointName(textOf(row)))) &&
+        isNew({ from: row.from + index, to: row.from + index + name.length }),
     ),
   );
   const pasted = copiesSince(story, earlier)
@@ -100,11 +101,16 @@ function nameCells(row: string): RegExpExecArray[] {
   return [...row.matchAll(/[^\t]+/g)].filter(([cell], at) => at === 0 || /\p{L}/u.test(cell));
 }
 
+/** Two rows may differ only in how they combine their names. */
+function jointName(row: string): string {
+  return nameCells(row).join("\t");
+}
+
 function namesIn(text: string): string[] {
   return text
     .split("\n")
-    .flatMap((line) => (line.includes("\t") ? nameCells(line) : []))
-    .map(([name]) => name);
+    .filter((line) => line.includes("\t"))
+    .flatMap((row) => [jointName(row), ...nameCells(row).map(([name]) => name)]);
 }
 
 /** The rest of the tables in which a place begins and ends. */
