@@ -1,7 +1,6 @@
 /** An edit that was chosen before a colleague's change opens a card, and its table waits for a check, though nothing crossed. */
 import { createHash } from "node:crypto";
 import { afterEach, expect, test } from "vitest";
-import { knownBug } from "../known-bug";
 import { cluster, forgive, savedText, story, tokenOf } from "./support/fixtures";
 import { clickCell, command, copied, hasRows, twoWithRows } from "./support/spreadsheet";
 import type { Tab } from "./support/tab";
@@ -65,23 +64,19 @@ test.each([
   },
 );
 
-knownBug(
-  "End, pressed as a colleague's change arrives, does not count as reading it",
-  /the cards/,
-  async () => {
-    const [ana, ben] = await twoWith("The minister said he would\nEnd.");
-    await ana.press("ControlOrMeta+Home");
-    await ana.press("End");
-    await ana.onShowing("denied", { key: "End" });
-    await replace(ben, "said", "denied");
-    await ana.shows("The minister denied he would\nEnd.");
+test("End, pressed as a colleague's change arrives, does not count as reading it", async () => {
+  const [ana, ben] = await twoWith("The minister said he would\nEnd.");
+  await ana.press("ControlOrMeta+Home");
+  await ana.press("End");
+  await ana.onShowing("denied", { key: "End" });
+  await replace(ben, "said", "denied");
+  await ana.shows("The minister denied he would\nEnd.");
 
-    await ana.type(" not resign.");
-    await settle(ana, ben);
+  await ana.type(" not resign.");
+  await settle(ana, ben);
 
-    expect(await ben.cardCount(), "the cards").toBe(1);
-  },
-);
+  expect(await ben.cardCount(), "the cards").toBe(1);
+});
 
 test("a new sentence after one that a colleague has changed opens none", async () => {
   const [ana, ben] = await twoWith("The minister said so.\nEnd.");
