@@ -268,8 +268,19 @@ test.each([
 
   expect(eve.dialog("correction").slice(0, 2)).toMatchObject([
     { text: take, isFirst: false, asksOfMore: false },
-    { text: take + more, isFirst: true, asksOfMore: true },
+    { text: take + more, isFirst: false, asksOfMore: true },
   ]);
+});
+
+test("a take that was moved into an unsent paragraph does not have that chosen for the editor", async () => {
+  const eve = new Editor("Twelve died.\nUnconfirmed: Jones took a bribe. ");
+  await eve.send("Twelve died.");
+  eve.cut("Twelve died.")(eve.text.length);
+
+  const choices = eve.dialog("correction");
+
+  expect(choices[0]).toMatchObject({ text: "Twelve died.", asksOfMore: false });
+  expect(choices.filter(({ text, isFirst }) => isFirst && text.includes("Jones"))).toEqual([]);
 });
 
 test("a moved and changed row is known though other rows have each of its names", async () => {

@@ -136,6 +136,9 @@ export function textChoices(
   // A headline that was sent alone is updated with the whole story, but corrected or released again alone.
   if (wasHeadline) return { choices, first: (isUpdate && whole) || headline, hint: undefined };
   if (withMoved) return { choices, first: undefined, hint: "Some of its words have been moved." };
+  // Those may have been typed against it, or be notes that were never meant to go.
+  if (longer && take?.pasted)
+    return { choices, first: undefined, hint: "It has been moved beside other words." };
   if (wasPart) {
     const hint = excerpt
       ? undefined
