@@ -14,6 +14,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A crossing follows its table](decisions/a-crossing-follows-its-table.md)
 - [A node's first start is spent once somebody has seen it run](decisions/a-first-start-is-spent.md)
 - [A gap must earn its length](decisions/a-gap-must-earn-its-length.md)
+- [A guest loads a home's pages without building their edits](decisions/a-guest-loads-pages.md)
 - [A key as one batch, and what is left of its cost](decisions/a-key-as-one-batch.md)
 - [What a key costs between the homes](decisions/a-key-between-homes.md)
 - [A key cancels a PUT that it overtakes](decisions/a-key-cancels-a-put.md)
@@ -33,12 +34,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A whole story in one request](decisions/a-whole-story-in-one-request.md)
 - [Access from before a loss grants nothing](decisions/access-from-before-a-loss.md)
 - [A planted bug that seeds seldom catch gets runs that are aimed at its fault](decisions/aimed-runs.md)
+- [A correction that must wait sends a hold ahead](decisions/an-interim-hold.md)
 - [After a blackout, the old homes go by each other if the newcomer has never voted](decisions/an-unused-move.md)
 - [Answering while a node catches up](decisions/answering-while-catching-up.md)
 - [Anti-entropy: how homes find what they missed](decisions/anti-entropy.md)
 - [Archives across backups and restores](decisions/archives-across-restores.md)
 - [Getting a ruined story back](decisions/archiving.md)
 - [Archivings in files that the gossip only names](decisions/archivings-in-files.md)
+- [Back to the speed of 0.4.0](decisions/back-to-the-speed-of-0.4.0.md)
 - [Background threads give way by default](decisions/background-threads.md)
 - [A returning reporter's backlog, and everybody else's keys](decisions/backlogs.md)
 - [Backup and restore, and a put that can be repeated](decisions/backup.md)
@@ -74,6 +77,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Three additions to the format of edits](decisions/edit-format.md)
 - [The editor](decisions/editor.md)
 - [Steps, bursts, and the bytes that carry them](decisions/edits-and-bursts.md)
+- [Edits that need no judging](decisions/edits-that-need-no-judging.md)
 - [One grammar, one rule and one clock for an embargo](decisions/embargo-rule.md)
 - [The engine: Helix runs the cluster, and edits need no leader](decisions/engine.md)
 - [A crowd gets the triples that serve the fewest others](decisions/even-crowds.md)
@@ -132,6 +136,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A model of the rules](decisions/model.md)
 - [Every offer waits for news that is newer than it](decisions/news-after-the-request.md)
 - [One gesture makes one action, by rules at the top of the page](decisions/one-action-for-each-gesture.md)
+- [The simulator's operator never comes for one failure](decisions/one-failure-at-a-time.md)
 - [A story is shown before its marks are read, and the editor is a script of its own](decisions/opening-a-formatted-story.md)
 - [What a laptop costs: opening the big story, and watching it](decisions/opening.md)
 - [A crowd that a node could not catch up with](decisions/overload.md)
@@ -186,10 +191,12 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A suggestion is a comment, and accepting it is a script's write](decisions/suggestions.md)
 - [The suite runs in stages](decisions/suite-in-stages.md)
 - [The suite on two cores](decisions/suite.md)
+- [A write reads only what has come since the last](decisions/summaries-between-writes.md)
 - [The review sweeps the text after many edits](decisions/sweeping-the-text.md)
 - [A table is a grid on the screen, and lines with tabs in the story](decisions/table-grid.md)
 - [One rule keeps a table's cells](decisions/table-rule.md)
 - [Takes](decisions/takes.md)
+- [A vote for a script's write is tentative](decisions/tentative-votes.md)
 - [A fixed beat](decisions/the-beat.md)
 - [The first page](decisions/the-first-page.md)
 - [The homes close an archived story](decisions/the-homes-close-an-archived-story.md)
@@ -197,6 +204,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The tail of a key's wait on a full node](decisions/the-tail.md)
 - [After a loss, the wire waits for an admin](decisions/the-wire-waits-for-an-admin.md)
 - [Threads](decisions/threads.md)
+- [Three pairs of witnesses go by majority](decisions/three-pairs-of-witnesses.md)
 - [The tie rule: own-first Fugue](decisions/tie-rule.md)
 - [Tombstones at the ends of cells](decisions/tombstones-at-the-ends-of-cells.md)
 - [A large edit is whole or not there](decisions/transactions.md)
@@ -210,6 +218,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Which waits safety forces, and which it does not](decisions/waits-that-remain.md)
 - [Waking a thread is the cost](decisions/wake-ups.md)
 - [The sign-off compares the story with what came before](decisions/warnings-before-sending.md)
+- [What a restore cannot know](decisions/what-a-restore-cannot-know.md)
 - [How the dialog knows what a sign-off repeats](decisions/what-a-sign-off-repeats.md)
 - [Where a place ends](decisions/where-a-place-ends.md)
 - [Heartbeats show which node is behind](decisions/who-is-behind.md)
@@ -225,6 +234,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [What the fixes of 0.3.0 cost a keystroke](runs/a-keystroke-in-0.3.0.md)
 - [A keystroke and a kill on the way to 0.4.0](runs/a-keystroke-in-0.4.0.md)
 - [A failover with 50,000 old stories](runs/a-small-aged-cluster.md)
+- [A blackout under an aged hot story](runs/an-aged-blackout.md)
 - [The security review's attacks, run again](runs/attacks-run-again.md)
 - [The baseline](runs/baseline.md)
 - [Correcting the benchmarks](runs/benchmark-corrections.md)
@@ -258,7 +268,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ## Unfinished work
 
+- [Not landed: a PATCH with no changes leaves a colleague's tag good](unfinished/a-call-off-voids-no-tag.md)
+- [A Java laptop that finishes its upload before it moves](unfinished/a-java-upload-before-a-move.md)
+- [Counting a home's late votes among all its votes](unfinished/late-among-all-votes.md)
 - [Built and taken out: laptops that leave a slow node](unfinished/leaving-a-slow-node.md)
+- [Not landed: a user rests after a costly message](unfinished/resting-after-a-costly-message.md)
 - [Not built: the review in a worker, and opening from a snapshot](unfinished/reviews-and-opens-on-laptops.md)
 
 ## Bugs
@@ -350,6 +364,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A Java laptop stood still after a merge ran out of memory](bugs/clients/a-laptop-stood-still-after-a-merge-ran-out-of-memory.md)
 - [A mending took a comment's passage away](bugs/clients/a-mending-took-a-comments-passage.md)
 - [A mending tore a corrected word apart](bugs/clients/a-mending-tore-words-apart.md)
+- [A move to a nearer node began a large upload again](bugs/clients/a-move-began-an-upload-again.md)
 - [A reporter's note could destroy a colleague's lost words](bugs/clients/a-note-destroyed-lost-words.md)
 - [A page waited for its merge worker, and said "Saved"](bugs/clients/a-page-waited-for-its-merge-worker.md)
 - [A program's state was saved, and did nothing](bugs/clients/a-programs-state-did-nothing.md)
@@ -363,6 +378,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A return stopped before a correction](bugs/clients/a-return-stopped-before-a-correction.md)
 - [An edit of many pieces was slow, because each described its author's own neighbours](bugs/clients/a-stamp-described-its-authors-own-pieces.md)
 - [A tab that stopped in the middle of a write kept the others from storing (partly open)](bugs/clients/a-stopped-tab-kept-others-from-storing.md)
+- [A `transact` that threw saved half of its edit](bugs/clients/a-transact-that-threw-saved-half.md)
 - [A browser's transaction was none if it began with a field or an annotation](bugs/clients/a-transaction-that-began-with-a-field-was-split.md)
 - [A watcher heard nothing once it was put back on a list](bugs/clients/a-watcher-heard-nothing-after-its-return.md)
 - [An edit waited for the disk behind a long request](bugs/clients/an-edit-waited-behind-a-long-request.md)
@@ -492,6 +508,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A comment on one's own suggested words was lost](bugs/editor/a-comment-on-suggested-words-was-lost.md)
 - [A copy and a delete lost a correction](bugs/editor/a-copy-and-a-delete-lost-a-correction.md)
 - [A copy from History took the struck-out words too](bugs/editor/a-copy-from-history-took-struck-out-words.md)
+- [A copy that was pasted after its original was deleted lost a correction](bugs/editor/a-copy-pasted-after-its-original-was-deleted.md)
+- [A correction left out a row that had been moved](bugs/editor/a-correction-left-out-a-moved-row.md)
 - [A take's correction sent sentences that had never gone out](bugs/editor/a-correction-sent-unsent-sentences.md)
 - [A correction took the story's new headline, and takes went out as flashes](bugs/editor/a-correction-took-the-storys-new-headline.md)
 - [A crash during a sign-out left the user's stories in the browser](bugs/editor/a-crash-left-a-signed-out-users-stories.md)
@@ -547,6 +565,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A restore kept later formatting](bugs/editor/a-restore-kept-later-formatting.md)
 - [A restore merged two rows, or put a figure under another heading](bugs/editor/a-restore-merged-two-rows.md)
 - [A restore took back a colleague's fresh formatting](bugs/editor/a-restore-took-back-fresh-formatting.md)
+- [A restore brought back a wrong table, which counted as checked](bugs/editor/a-restore-undid-a-checked-mend.md)
 - [A restored 15 came back as 150](bugs/editor/a-restored-figure-kept-a-later-digit.md)
 - [Restoring a paragraph deleted the first word of the next](bugs/editor/a-restored-paragraph-took-the-next-ones-word.md)
 - [A restored sentence took the next one's new first word](bugs/editor/a-restored-sentence-took-a-replaced-word.md)
@@ -596,6 +615,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An archived story's copy stayed in an online browser](bugs/editor/an-archived-storys-copy-stayed.md)
 - [A key just after opening the big story waited three seconds](bugs/editor/an-early-key-waited-for-every-stamp.md)
 - [An erased copy left an empty row](bugs/editor/an-erased-copy-left-an-empty-row.md)
+- [An import kept words under a black bar](bugs/editor/an-import-kept-words-under-a-bar.md)
 - [An input method's suggestion left the old text on screen](bugs/editor/an-input-methods-suggestion-stayed.md)
 - [A reporter's offline embargo was dropped in silence](bugs/editor/an-offline-embargo-was-dropped-in-silence.md)
 - [A suggestion of release 0.2 opened no card](bugs/editor/an-old-suggestion-opened-no-card.md)
@@ -632,6 +652,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Delete at the story's end took a suggested row's style](bugs/editor/delete-at-the-end-unstyled-a-suggested-row.md)
 - [Dragging a passage deleted what a colleague typed in it](bugs/editor/drag-dropped-a-colleagues-words.md)
 - [The editor refused changes to a user's own letters](bugs/editor/editor-refused-a-users-own-letters.md)
+- [Figures landed under other labels, and their tables went out unchecked](bugs/editor/figures-landed-under-other-labels.md)
+- [Finishing a sentence that a colleague had just changed opened no card](bugs/editor/finishing-a-changed-sentence-opened-no-card.md)
 - [In Firefox, a character beyond U+FFFF could not be typed by key](bugs/editor/firefox-could-not-type-an-emoji.md)
 - [Firefox pasted a struck-out price as a plain one, and nothing said so](bugs/editor/firefox-pasted-a-struck-price-as-plain.md)
 - [A Firefox test clicked a button as it moved](bugs/editor/firefox-test-missed-a-moving-button.md)
@@ -651,6 +673,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Keys on suggested words changed the story](bugs/editor/keys-on-suggested-words-changed-the-story.md)
 - [Keys went into another cell than the one that was pointed at](bugs/editor/keys-went-into-another-cell.md)
 - [Killed and moved takes went out again](bugs/editor/killed-and-moved-takes-went-out-again.md)
+- [Short and earlier sentences of a killed item went out unasked](bugs/editor/killed-sentences-went-out-unasked.md)
 - [Killed words went out again, with no warning](bugs/editor/killed-words-went-out-in-a-whole-story.md)
 - [Words typed after the accepted wording were lost](bugs/editor/later-words-of-an-accepted-suggestion-were-lost.md)
 - [This laptop's rows ignored the filters](bugs/editor/local-rows-ignored-the-filters.md)
@@ -704,12 +727,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Suggested keys stay raised](bugs/editor/suggested-keys-stay-raised.md)
 - [Suggested keys use up a writer's share (open)](bugs/editor/suggested-keys-use-up-a-share.md)
 - [Suggestions lost their formatting](bugs/editor/suggestions-lost-their-formatting.md)
+- [Sentences that were added to a Japanese or a Thai take were missed](bugs/editor/takes-in-scripts-without-spaces.md)
 - [The caret could not enter suggested words](bugs/editor/the-caret-missed-suggested-words.md)
 - [The cluster's page knew only its own node](bugs/editor/the-cluster-page-knew-only-its-own-node.md)
 - [The fixes for stops, signs and hidden words had holes of their own](bugs/editor/the-fixes-for-stops-signs-and-hidden-words-had-holes.md)
 - [The fixes for tables had holes of their own](bugs/editor/the-fixes-for-tables-had-holes-of-their-own.md)
 - [The npm client took any headline](bugs/editor/the-npm-client-took-any-headline.md)
 - [The offline list applies few filters](bugs/editor/the-offline-list-applies-few-filters.md)
+- [Offline, the list showed other desks' stories](bugs/editor/the-offline-list-ignored-the-desk.md)
 - [The rest of a suggestion waited for its writer](bugs/editor/the-rest-of-a-suggestion-waited-for-its-writer.md)
 - [An edit above the screen garbled it, and keys then changed other characters](bugs/editor/the-screen-differed-from-the-story.md)
 - [The rule for tables applied to a sign-off's clean-up](bugs/editor/the-tables-rule-met-a-sign-offs-clean-up.md)
@@ -767,6 +792,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A browser took minutes over a crowd's backlogs](bugs/five-seconds/a-browser-took-minutes-over-a-crowds-backlogs.md)
 - [A crowd's carets fed a storm of reopenings](bugs/five-seconds/a-crowds-carets-fed-a-storm.md)
 - [In a crowded story, a reader whose own line fails sees keys late (open)](bugs/five-seconds/a-crowds-reader-waits-for-her-own-line.md)
+- [Twenty backlogs held up a colleague's key for over 400 ms](bugs/five-seconds/a-crowds-windows-added-up.md)
 - [A fifteenth big story was never saved, and nobody was told](bugs/five-seconds/a-fifteenth-big-story-was-never-saved.md)
 - [A kill waited for the dead homes of the feed's log](bugs/five-seconds/a-filed-kill-waited-for-dead-homes.md)
 - [A flood of reads kept editors from saving in big stories](bugs/five-seconds/a-flood-of-reads-kept-editors-out-of-big-stories.md)
@@ -785,8 +811,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A paste on a slow line was sent five to eight times](bugs/five-seconds/a-paste-on-a-slow-line-was-sent-many-times.md)
 - [A read was forgotten when its node joined or left the shard](bugs/five-seconds/a-read-was-forgotten-when-its-shard-moved.md)
 - [One reader kept editors from saving in big stories](bugs/five-seconds/a-reader-kept-editors-out-of-big-stories.md)
-- [Open: a new reader stays on a node that is behind](bugs/five-seconds/a-reader-who-dials-a-node-that-is-behind.md)
+- [A new reader stayed on a node that is behind](bugs/five-seconds/a-reader-who-dials-a-node-that-is-behind.md)
 - [Refilling big stories overflowed a small heap](bugs/five-seconds/a-refill-overflowed-a-small-heap.md)
+- [A disk that came back after a rebuild closed the wire, kills included](bugs/five-seconds/a-returned-disk-closed-the-wire.md)
+- [A node that had restarted alone stood in for nobody](bugs/five-seconds/a-returned-node-held-its-watches.md)
 - [A returning laptop got one message into each slow turn](bugs/five-seconds/a-returning-laptop-got-one-message-a-turn.md)
 - [On a saturated core, a key waits 5 s with no refusal (open)](bugs/five-seconds/a-saturated-core-keeps-a-key-waiting.md)
 - [A script that timed out on a loaded machine gave no reason](bugs/five-seconds/a-script-gave-no-reason-on-a-loaded-machine.md)
@@ -795,6 +823,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A standby asked for every author's pledges](bugs/five-seconds/a-standby-asked-for-every-pledge.md)
 - [A standby kept a key that only it had](bugs/five-seconds/a-standby-kept-a-key-that-only-it-had.md)
 - [A well node sent its laptops to slow ones](bugs/five-seconds/a-well-node-sent-its-laptops-to-slow-ones.md)
+- [An aged hot story was late after a blackout](bugs/five-seconds/an-aged-story-was-late-after-a-blackout.md)
 - [An idle robot used up its own rate limit](bugs/five-seconds/an-idle-robot-used-up-its-rate-limit.md)
 - [One overwhelmed story slowed the others' saves (open)](bugs/five-seconds/an-overwhelmed-story-slowed-the-others.md)
 - [On slow nodes, backlogs kept a crowd's keys waiting for seconds](bugs/five-seconds/backlogs-shut-out-keys-on-slow-nodes.md)
@@ -809,7 +838,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a blackout, copies took up to eleven seconds to match](bugs/five-seconds/every-node-downloaded-every-long-story.md)
 - [Hundreds of large pastes, sent at once, upload at a fraction of the user's rate (open)](bugs/five-seconds/hundreds-of-large-pastes-crawl.md)
 - [Hundreds of laptops on one machine take over five seconds to open the big story (open)](bugs/five-seconds/hundreds-of-opens-miss-the-five-seconds.md)
-- [Kills waited when a triple died while shards were moving (open)](bugs/five-seconds/kills-waited-when-a-triple-died-in-a-move.md)
+- [Kills waited when a triple died while shards were moving](bugs/five-seconds/kills-waited-when-a-triple-died-in-a-move.md)
+- [Longer stories caught up four at a time](bugs/five-seconds/longer-stories-caught-up-four-at-a-time.md)
 - [Many unsent stories at once made saving collapse](bugs/five-seconds/many-unsent-stories-locked-every-node.md)
 - [A node accepted one caller in each turn](bugs/five-seconds/one-caller-in-each-turn.md)
 - [Refilling a disk took over five seconds for a few hundred stories](bugs/five-seconds/refilling-a-disk-takes-over-five-seconds.md)
@@ -875,6 +905,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [With a heap below the minimum, a huge edit waits or leaves its story too large (open)](bugs/quotas/a-huge-edit-waits-on-a-small-heap.md)
 - [Reads of a huge headline ended a node](bugs/quotas/a-huge-headline-ended-a-node.md)
 - [A paused node repeated a revocation, and voided the new token](bugs/quotas/a-late-revocation-voided-a-new-token.md)
+- [A paste on thin links stalled other stories' keys, and was sent again and again](bugs/quotas/a-paste-stalled-bystanders-on-thin-links.md)
 - [A waiting read kept a story's fields in memory, uncounted](bugs/quotas/a-read-kept-uncounted-fields.md)
 - [A big story that loaded slowly answered 503 to every retry](bugs/quotas/a-slow-load-was-dropped-before-each-retry.md)
 - [A slow reader kept everybody else from long texts](bugs/quotas/a-slow-reader-kept-others-from-long-texts.md)
@@ -916,6 +947,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A stranger kept everybody from the editor and from signing in](bugs/quotas/strangers-block-page-and-sign-in.md)
 - [A PUT that came a line at a time was cut off](bugs/quotas/streamed-put-was-cut-off.md)
 - [Opening one's own story many times killed a node](bugs/quotas/subscriptions-keep-uncounted-authors.md)
+- [Three bounds disconnected a laptop without naming themselves](bugs/quotas/three-bounds-disconnected-without-a-word.md)
 - [Two offers of unfinished edits stopped a node's core for minutes](bugs/quotas/unfinished-edits-stop-the-core.md)
 - [Unfinished uploads kept others out](bugs/quotas/unfinished-uploads-keep-others-out.md)
 - [An address that nobody had verified could sign in](bugs/quotas/unverified-address-signed-in.md)
@@ -925,12 +957,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 - [A backup that was taken during the repair of the wire let killed words out](bugs/replication/a-backup-missed-the-repair.md)
 - [A clone took its twin's words for its own](bugs/replication/a-clone-took-its-twins-words-for-its-own.md)
+- [A closing link for ranges ended its node](bugs/replication/a-closing-range-link-ended-a-node.md)
 - [A disk that is lost during a move can need an operator](bugs/replication/a-disk-lost-during-a-move.md)
 - [A former home kept its copy after three nodes died together](bugs/replication/a-former-home-keeps-its-copy.md)
 - [A disk that was given up brought back a kill that customers never got](bugs/replication/a-given-up-disk-brings-half-a-kill.md)
 - [After `cluster recover`, a guest went on serving lost edits as saved](bugs/replication/a-guest-outlived-a-recovery.md)
 - [A command that had been given up was carried out later](bugs/replication/a-late-recovery-gave-up-disks.md)
 - [A late word on an earlier start stopped a refill](bugs/replication/a-late-word-on-an-earlier-start.md)
+- [A power cut that cost one disk needed an operator, if shards were moving](bugs/replication/a-power-cut-amid-moves-needed-an-operator.md)
 - [A rack that is cut off just after a witness died can stop a shard](bugs/replication/a-rack-cut-off-just-after-a-witness-died.md)
 - [A rebuild dropped an archived story's last keys](bugs/replication/a-rebuild-dropped-an-archived-storys-last-keys.md)
 - [A home waited for a dead former home, and `--without` could not end that](bugs/replication/a-rebuilt-shard-waited-for-a-dead-former-home.md)
@@ -938,8 +972,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A report that was not believed let a late write in](bugs/replication/a-report-that-was-not-believed-counted.md)
 - [A returning home ended the other two, and one missed key copied a whole story](bugs/replication/a-returning-home-ended-the-other-two.md)
 - [A snapshot took a rival from a former home, and saved steps were dropped](bugs/replication/a-snapshot-took-a-rival-from-a-former-home.md)
+- [A confirmed write was cancelled, on a vote that a snapshot took back](bugs/replication/a-snapshot-took-back-a-vote-for-a-cancellation.md)
 - [A sound story was called damaged](bugs/replication/a-sound-story-was-called-damaged.md)
-- [An edit that crosses an archiving in a blackout is saved in the old story alone (open)](bugs/replication/an-edit-crossed-an-archiving-in-a-blackout.md)
+- [An edit that crossed an archiving in a blackout was saved in the old story alone](bugs/replication/an-edit-crossed-an-archiving-in-a-blackout.md)
 - [An empty home took a late edit from its one source](bugs/replication/an-empty-home-took-a-late-edit.md)
 - [After a blackout, an old disk made the good ones drop saved steps](bugs/replication/an-old-disk-made-good-ones-drop-saved-steps.md)
 - [An old disk with a pledge in dispute went without a longer one](bugs/replication/an-old-disk-went-without-a-longer-pledge.md)
@@ -971,6 +1006,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A member's list lacked a story, or counted it twice](bugs/search/a-members-list-lacked-a-story.md)
 - [A minus sign before a hashtag required it](bugs/search/a-minus-before-a-hashtag-required-it.md)
 - [A name straight after an initial was not found](bugs/search/a-name-after-an-initial-was-not-found.md)
+- [A page of the list waited for every new story](bugs/search/a-page-waited-for-every-new-story.md)
 - [A slow clock still hid a story that was saved just after a blackout](bugs/search/a-slow-clock-hid-a-story-after-a-blackout.md)
 - [A slow clock hid the newest story from the desk's list](bugs/search/a-slow-clock-hid-the-newest-story.md)
 - [A slow clock kept a reply from being the last word](bugs/search/a-slow-clock-lost-the-last-word.md)
@@ -1020,6 +1056,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A move began a test's upload anew](bugs/tests/a-move-began-a-tests-upload-anew.md)
 - [Property tests drew a new seed in every run](bugs/tests/a-new-seed-in-every-run.md)
 - [A test reloaded before its paste was stored](bugs/tests/a-reload-came-before-the-paste-was-stored.md)
+- [`bench capacity --servers hocuspocus` printed no report](bugs/tests/a-rival-alone-had-no-report.md)
 - [A sleep stood for two nodes hanging up](bugs/tests/a-sleep-stood-for-hanging-up.md)
 - [A slow disk's queue was counted a tick late](bugs/tests/a-slow-disks-queue-was-counted-a-tick-late.md)
 - [A stall split a test's undo step](bugs/tests/a-stall-split-a-tests-undo-step.md)
@@ -1064,8 +1101,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A clock that was set back shut admins out of a node](bugs/wire-scripts-and-backups/a-clock-set-back-shut-admins-out.md)
 - [A confirmed write was not in the successor](bugs/wire-scripts-and-backups/a-confirmed-write-was-not-in-the-successor.md)
 - [`restore` and `up` in a copied cluster folder changed the original](bugs/wire-scripts-and-backups/a-copied-folder-changed-the-original.md)
+- [A correction before `confirm` stopped nothing](bugs/wire-scripts-and-backups/a-correction-before-confirm-stopped-nothing.md)
 - [A correction gave way to an update that was never pushed](bugs/wire-scripts-and-backups/a-correction-gave-way-to-nothing.md)
-- [A write that crossed its cancellation stops a story's scripts while a home is down (open)](bugs/wire-scripts-and-backups/a-crossed-cancellation-stops-scripts.md)
+- [One dead home stopped a story's scripts, once a write had crossed its cancellation](bugs/wire-scripts-and-backups/a-crossed-cancellation-stops-scripts.md)
 - [A customer got the correction of an item that it never could have had](bugs/wire-scripts-and-backups/a-customer-got-an-item-it-never-could-have-had.md)
 - [A customer had everything unnoted, and then missed its kills](bugs/wire-scripts-and-backups/a-customer-had-everything-unnoted.md)
 - [A node that was cut off searched for revoked users](bugs/wire-scripts-and-backups/a-cut-off-node-searched-for-revoked-users.md)
@@ -1099,7 +1137,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [It took a request to find that homes had stalled](bugs/wire-scripts-and-backups/a-kill-found-out-about-a-stall.md)
 - [A hold or a kill that 0.1.0 listed got 404 after the upgrade](bugs/wire-scripts-and-backups/a-kill-from-0.1.0-gets-404.md)
 - [A kill in a heavy story waited behind its readers, and got 503](bugs/wire-scripts-and-backups/a-kill-waited-behind-readers.md)
+- [A kill waited for `confirm`, behind words that filled the cursor](bugs/wire-scripts-and-backups/a-kill-waited-behind-words-for-confirm.md)
 - [A story in "English" went to no buyer of en](bugs/wire-scripts-and-backups/a-language-that-was-no-tag.md)
+- [A laptop took a trial restore for its own cluster](bugs/wire-scripts-and-backups/a-laptop-took-a-trial-restore-for-its-cluster.md)
 - [A backlog of over 2,000 revised items was slow](bugs/wire-scripts-and-backups/a-large-backlog-was-slow.md)
 - [A late buyer got old words, and not their correction](bugs/wire-scripts-and-backups/a-late-buyer-got-words-without-their-correction.md)
 - [An editor was not told that her kill was too late](bugs/wire-scripts-and-backups/a-late-kill-was-not-reported.md)
@@ -1128,6 +1168,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A customer whose URL and place were both lost could miss a kill](bugs/wire-scripts-and-backups/a-place-that-nobody-remembers.md)
 - [A plain `put` undid a correction](bugs/wire-scripts-and-backups/a-plain-put-undid-a-correction.md)
 - [A purge left the words in the operator's own folder](bugs/wire-scripts-and-backups/a-purge-left-the-restored-stores.md)
+- [A purge passed over an idle store that had only the feed's log](bugs/wire-scripts-and-backups/a-purge-passed-over-an-idle-store.md)
 - [A purge took an update for a correction](bugs/wire-scripts-and-backups/a-purge-took-an-update-for-a-correction.md)
 - [A push dropped its URL's password](bugs/wire-scripts-and-backups/a-push-ignored-parts-of-http.md)
 - [A push ignored `Retry-After`](bugs/wire-scripts-and-backups/a-push-ignored-retry-after.md)
@@ -1141,6 +1182,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A quiet text forgot that a correction was taken in](bugs/wire-scripts-and-backups/a-quiet-text-forgot-a-taken-in-correction.md)
 - [A rebuild took a refused update from an offer that had lost its race](bugs/wire-scripts-and-backups/a-rebuild-adopted-a-beaten-offer.md)
 - [A rebuild ended a resumed customer's pushes, and resumed a revoked one's](bugs/wire-scripts-and-backups/a-rebuild-got-pushes-wrong.md)
+- [A rebuild undid a purge](bugs/wire-scripts-and-backups/a-rebuild-undid-a-purge.md)
 - [A kill that got 422 went out through an archived story's successor (open during an upgrade)](bugs/wire-scripts-and-backups/a-refused-kill-went-out-through-a-successor.md)
 - [A retry was refused for lack of room, although its first attempt went out](bugs/wire-scripts-and-backups/a-refused-retry-went-out.md)
 - [A user whose PUT got 412 was listed as a writer](bugs/wire-scripts-and-backups/a-refused-user-was-listed-as-a-writer.md)
@@ -1156,7 +1198,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A restore listed a refused update, and renumbered a hold](bugs/wire-scripts-and-backups/a-restore-listed-a-refused-update.md)
 - [A restore lost the audit of a story that was purged since the backup](bugs/wire-scripts-and-backups/a-restore-lost-a-purged-storys-audit.md)
 - [After a restore, a refused sign-off went out, and one that had gone out was called withdrawn](bugs/wire-scripts-and-backups/a-restore-lost-the-votes.md)
+- [A restore without the old folder reopened an archived story](bugs/wire-scripts-and-backups/a-restore-reopened-an-archived-story.md)
 - [A restore without the old folder reopened archived stories, and only said so](bugs/wire-scripts-and-backups/a-restore-reopened-archived-stories.md)
+- [A restore brought back a revoked customer's token](bugs/wire-scripts-and-backups/a-restore-undid-a-pollers-revocation.md)
 - [A restore undid `customer set`](bugs/wire-scripts-and-backups/a-restore-undid-customer-set.md)
 - [A hold or a kill that was taken during a backup could lose its slug](bugs/wire-scripts-and-backups/a-restored-kill-lost-its-slug.md)
 - [A restored story showed a list that was not enforced](bugs/wire-scripts-and-backups/a-restored-list-was-not-enforced.md)
@@ -1235,7 +1279,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Commands knew only the nodes that they started with](bugs/wire-scripts-and-backups/commands-knew-only-their-first-nodes.md)
 - [`customer set` stored names that matched nothing](bugs/wire-scripts-and-backups/customer-set-misread-its-words.md)
 - [A node with a damaged `orders.json` forgot every revocation, and still vouched](bugs/wire-scripts-and-backups/damaged-orders-were-forgotten.md)
-- [With many sets of homes down, one set's delayed items wait for another (open)](bugs/wire-scripts-and-backups/delayed-items-wait-for-other-homes.md)
+- [With many sets of homes down, one set's delayed items waited for another](bugs/wire-scripts-and-backups/delayed-items-wait-for-other-homes.md)
 - [After a takeover, each revision of a backlog waited 2.5 s](bugs/wire-scripts-and-backups/each-revision-of-a-backlog-waited.md)
 - [A followed folder could not be restored after an archiving](bugs/wire-scripts-and-backups/followed-folder-with-two-copies.md)
 - [The shipped balancer and units had gaps](bugs/wire-scripts-and-backups/gaps-in-the-shipped-configuration.md)
@@ -1271,7 +1315,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Three things that the operations guide said were not so](bugs/wire-scripts-and-backups/operations-guide-was-untrue.md)
 - [Pushes never followed a customer to its new address](bugs/wire-scripts-and-backups/pushes-stayed-with-an-old-address.md)
 - [`put` replaced a later figure after a lost answer](bugs/wire-scripts-and-backups/put-took-a-new-tag-after-a-lost-answer.md)
-- [Racing kills can make a story's sign-offs too large to load (open)](bugs/wire-scripts-and-backups/racing-kills-outgrow-a-storys-sign-offs.md)
+- [Racing kills could make a story's sign-offs too large to load](bugs/wire-scripts-and-backups/racing-kills-outgrow-a-storys-sign-offs.md)
 - [A new customer got words, and never their hold](bugs/wire-scripts-and-backups/recent-words-came-without-their-hold.md)
 - [`cluster recover` missed damage that nobody had asked for](bugs/wire-scripts-and-backups/recover-missed-unasked-damage.md)
 - [Nine refused items freeze a customer's place (open)](bugs/wire-scripts-and-backups/refused-items-freeze-a-place.md)

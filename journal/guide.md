@@ -55,6 +55,8 @@ The [words](#words) that the entries share are at the end.
 | [Restarting a rack](decisions/restarting.md) | Faster TLS, wider repair and a start-up cache. Five seconds hold on four cores, though mostly because the check changed. |
 | [Healing](decisions/healing.md) | Laptops hang up their spare dials. The whole desk is back in 2.2 to 2.5 s, from 2.7 to 4.1. |
 | [Witnesses](decisions/witnesses.md) | Two nodes outside a shard note how far each disk has got, so a rebooted home needs one fellow home and not both. Losing both witnesses is a new stall. |
+| [Three pairs of witnesses](decisions/three-pairs-of-witnesses.md) | They go by majority, so a rack and one more node may fail together. A pledge sends twice the notes. |
+| [One failure at a time](decisions/one-failure-at-a-time.md) | The simulator fails a seed whose shard needs the operator after one failure. One new seed in 400 still does. |
 | [Covered refills](decisions/covered-refills.md) | After its first round, a refill no longer keeps the other two homes from rebooting. |
 | [Standing in](decisions/standing-in.md) | A laptop's second node saves beside a suspected one, and the laptop leaves only a dead node. |
 | [Failover on real processes](decisions/failover-on-real-processes.md) | A busy node keeps its standbys. A paused rack cost a key 0.16 s, from 3.5; the target is missed. |
@@ -63,7 +65,9 @@ The [words](#words) that the entries share are at the end.
 | [Catching up by bytes](decisions/catching-up-by-bytes.md) | Three equal digests stand for three votes, so a returning node loads tens of stories and not thousands. |
 | [In sync before opening](decisions/in-sync-before-opening.md) | After a blackout, opens wait until the node has caught up. A typical node gains a second, and the last screen half of one. |
 | [Short turns after a blackout](decisions/short-turns-after-a-blackout.md) | A trace of 30 machines shows that the seconds are the last node's cold computing. Three waits are gone, and the five seconds are still missed. |
-| [A head start](decisions/head-start.md) | Peers leave a starting node alone, and long stories stay on their homes. Short runs keep the five seconds after a blackout, and an aged hot story does not. |
+| [A head start](decisions/head-start.md) | Peers leave a starting node alone, and long stories stay on their homes. That kept the five seconds only in short runs. |
+| [A guest loads pages](decisions/a-guest-loads-pages.md) | It builds no edits, and trusts the home's checksums. An aged hot story is back 3 to 4 s after a blackout, from up to 11. |
+| [Back to the speed of 0.4.0](decisions/back-to-the-speed-of-0.4.0.md) | An audit wakes no home, and leaves memory at once. A stricter rule for a late home was undone. |
 | [The copier, reviewed](runs/the-copier-reviewed.md) | A check that needs no second fault found two lax rules in the model. Reading found one narrow gap in the code. |
 | [An unused move](decisions/an-unused-move.md) | A blackout during a move heals itself if the newcomer never voted. Nodes still do not run `recover` themselves. |
 | [Failover's states](decisions/failover-states.md) | Seven named states, replayed by both clients. The code is clearer, and no shorter. |
@@ -169,6 +173,7 @@ The [words](#words) that the entries share are at the end.
 | [Reading pages as they come](decisions/pages-as-they-come.md) | A Java laptop merges in steps and shows a crowd once, and keys pass pastes. Opening from a snapshot was not built. |
 | [A whole story in one request](decisions/a-whole-story-in-one-request.md) | Import and export as ninjs, in one transaction, and what those and a list by `wire` cost. |
 | [Where a place ends](decisions/where-a-place-ends.md) | A reach is spent character by character, and the review reads every delete, so long and crowded sentences have the same cards on every screen. |
+| [Edits that need no judging](decisions/edits-that-need-no-judging.md) | The review skips work that can change no card. A crowd on one word costs under a tenth of what it did. |
 | [Imported stories die young](decisions/imports-die-young.md) | An import stalled typists because the collector copied stories that lingered. They now leave memory at once, and an import asks the homes half as often. |
 | [Sweeping the text](decisions/sweeping-the-text.md) | After many edits the review judges each passage's edits from one table. It is a hundred times as cheap, but misses its 30 s on the page's thread. |
 | [Search by language](decisions/search-by-language.md) | Each story is stemmed by its own language. |
@@ -220,6 +225,8 @@ Each of these replaced code that guessed, after a loss, about a request with no 
 | --- | --- |
 | [Access from before a loss](decisions/access-from-before-a-loss.md) | A story that had a list is closed until an admin confirms one. The oracle had failed 29 of 100 seeds. |
 | [The wire waits for an admin](decisions/the-wire-waits-for-an-admin.md) | After a loss, customers get only holds and kills until `confirm`. |
+| [An interim hold](decisions/an-interim-hold.md) | A correction that must wait for `confirm` sends a hold ahead. |
+| [What a restore cannot know](decisions/what-a-restore-cannot-know.md) | Four wrong answers stay, each with the promise that a fix would have to give up. |
 | [A restore never guesses a verdict](decisions/a-restore-never-guesses-a-verdict.md) | A request with no verdict gets 410, and a hold or a kill is filed again. |
 | [Every write counts](decisions/every-write-counts.md) | A write with no tag only fills what was never written. An unchanged PUT now costs a ledger's entry. |
 | [News after the request](decisions/news-after-the-request.md) | Every offer waits for another rack's answer. It costs a save about 1.5 ms. |
@@ -237,6 +244,8 @@ Each of these replaced code that guessed, after a loss, about a request with no 
 | [Notes on short pastes](decisions/paste-notes.md) | A short paste said where it came from. The entry above replaced that before it was released. |
 | [Figures that touch in a paste](decisions/figures-that-touch-in-a-paste.md) | Digits that were drawn differently are kept apart, and the user is asked. |
 | [A key cancels a PUT](decisions/a-key-cancels-a-put.md) | A node that has a key which an undecided PUT lacks cancels the PUT. |
+| [Tentative votes](decisions/tentative-votes.md) | Two homes decide a write that has crossed its cancellation. The first version lost a confirmed write. |
+| [Summaries between writes](decisions/summaries-between-writes.md) | A PUT reads only what has come since the last, so a robot's cost stays flat. |
 
 ## Testing
 

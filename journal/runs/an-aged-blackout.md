@@ -40,3 +40,8 @@ With the new download, the last step is the story's own homes. On slow machines 
 ## The whole fault run
 
 Does the fault run now pass at full size, with its loads, seeds and limits unchanged? The build also has three pairs of witnesses, which a node needs only among so many nodes, and which a blackout's start waits for.
+
+**It did not pass, though every copy that answered had matched in time.** The build was b43a06e9. None of 2,715,169 saved edits was lost, and the hot story matched 3.1 and 4.3 s after the two blackouts. Its other eight rounds took at most 2.5 s.
+
+Five of the twelve loads broke FIVE_SECONDS, in 19 stories. In each, one node gave no HTTP answer to the check's first requests after a blackout: two nodes after the first blackout, and one after the second. The run before had met that once.
+The check did not record why, and we lost two of those nodes' logs by giving the machines back too soon. The third's shows nothing. We suspect the checker's own pooled connections, which a power cut leaves dead, but three loads named the same node. The check now records the reason.

@@ -32,8 +32,11 @@ That build had the first fixes and the work on speed. The three made 21 finds ag
 | The second fixes | 3 | 2 | A rebuild leaves a resumed customer's pushes ended. |
 | Later fixes to tables, the page, import, search and the wire | 4 | 4 | A copy of a crossed table went out unchecked. A correction carried an unsent sentence after "12 Mio." |
 | The work on speed | 1 | 0 | An earlier refusal made an admin's laptop ignore a purge. |
+| Witnesses, tentative votes, guests' downloads and streams | 1 | 1 | A confirmed PATCH was undone after one snapshot. It was shown only in the simulator, and is fixed. |
+| Restores, the feed, tables' labels and imports | 10 | 4 | A restore with an old copy of the folder served a purged name. End at an unmoved caret hid a wrong quote. Both are fixed. |
+| Takes and `transact` | 6 | 4 | A correction preselected an unsent paragraph, which is fixed. |
 
-So about two in three of these finds came from the fixes themselves. The five of the last two rows are fixed. No tester tried the new selector code for its cost, or Firefox's clipboard.
+So over half of these finds came from the fixes themselves. Those that are still open are in [the list](../../docs/known-issues.md). No tester tried the new selector code for its cost, or Firefox's clipboard.
 
 ## Changed tests that a second reader found looser
 

@@ -14,6 +14,8 @@ We did not widen the take unasked. A copy's note cannot always say whether its w
 
 A second tester then found three faults in the fix. A moved take that ended in "U.S." still lost " Virgin Islands." unasked, so the rest of its lines is now offered. A row with no letters was not known, so its first cell now names it. And unsent words that merely read the same were called moved, so those that the sign-off's version had are skipped.
 
+That in turn preselected a whole unsent paragraph into which the take had been pasted, as the same tester found. Nothing is now preselected for a moved take that has other words beside it. Nobody has attacked that last change.
+
 **What is left.** A sentence that is moved by typing it again, and changed as well, counts as deleted. The dialog lists it among the changes.
 
 **Tests.** `page/takes.test.ts`, whose oracle follows names through random moves in eight ways of writing, and "a correction names a row that was moved" in `as-shown.test.ts`.

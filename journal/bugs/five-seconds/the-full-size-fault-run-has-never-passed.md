@@ -6,6 +6,6 @@
 
 **Cause.** [Catching up is slow on full processors](catching-up-on-full-processors.md). The last run's machine was too overloaded to show which late copies were the product's.
 
-**Fix.** None. The full size has not been repeated since [the changes to restarts](../../runs/restarts-in-0.3.0.md).
+**Fix.** On separate machines the copies [now match in time](../../runs/an-aged-blackout.md#the-whole-fault-run), but a few requests got no answer.
 
 **Test.** None in the suite has that size.
