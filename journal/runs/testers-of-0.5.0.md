@@ -13,7 +13,7 @@ We count their finds to see whether the number falls. The testers before these f
 
 ## New testers of 33206b44
 
-That build had the first fixes and the work on speed. The three made 21 finds again, of which one was new since 0.4.0 for certain.
+That build had the first fixes and the work on speed. The three made 21 finds again, most of which 0.4.0 has too.
 
 | Part | New bugs | The worst |
 | --- | --: | --- |
