@@ -114,7 +114,16 @@ test("somebody who was added to a story since the backup brings back her words, 
   await ana.caretAfter("Source: ");
   await ana.type("Vera");
   await ana.says("Saved");
-  await ana.page.close();
+  // Her words' receipt comes after "Saved", but before a later edit. Another tab shows that offline once it is stored.
+  const headers = { authorization: `Bearer ${tokens.robot}`, "content-type": "text/plain" };
+  await fetch(`${url}/api/stories/${story}/headline`, { method: "PUT", headers, body: "Later" });
+  await ana.headline.getByText("Later").waitFor();
+  await ana.readyForOffline();
+  machine.proxy.cut();
+  const offline = await openAsAna(machine);
+  await offline.headline.getByText("Later").waitFor();
+  await Promise.all([ana.page.close(), offline.page.close()]);
+  machine.proxy.mend();
 
   await restore();
   const back = await openAsAna(machine);
