@@ -45,3 +45,10 @@ Does the fault run now pass at full size, with its loads, seeds and limits uncha
 
 Five of the twelve loads broke FIVE_SECONDS, in 19 stories. In each, one node gave no HTTP answer to the check's first requests after a blackout: two nodes after the first blackout, and one after the second. The run before had met that once.
 The check did not record why, and we lost two of those nodes' logs by giving the machines back too soon. The third's shows nothing. We suspect the checker's own pooled connections, which a power cut leaves dead, but three loads named the same node. The check now records the reason.
+
+**A second run, of 9bbae204 on other hosts, did not pass either.** None of 2,652,014 saved edits was lost. In all ten rounds and all twelve loads the last copy matched within 3.5 s, and the hot story took 3.5 and 3.0 s after the blackouts. Two loads broke FIVE_SECONDS, both after the blackout with an empty disk:
+
+- A node answered one read of the hot story with 503, 7.6 s into the quiet. We did not trace it.
+- In one load, seven first requests to two nodes failed with "header parser received no bytes". The JDK's client says that of a pooled connection that has died, and both nodes' logs show nothing. We have not changed the checker, which should dial afresh after a power cut.
+
+The two builds, the first trace and the alternating blackouts took 193 core-hours of machines.

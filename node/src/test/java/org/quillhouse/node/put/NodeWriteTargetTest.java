@@ -124,8 +124,12 @@ class NodeWriteTargetTest {
         if (isCancelledFirst && PutField.isImport(edits.getFirst())) {
           desk.offer(List.of(PutField.cancellationOf(PutField.writeDecidedBy(edits.getFirst()))));
         }
+        Edit last = edits.getLast();
+        boolean isRepeated = !isCancelledFirst && desk.read().count(last.author()) >= last.end();
         desk.offer(edits);
-        signals.onSaved("toll", edits);
+        if (!isRepeated) {
+          signals.onSaved("toll", edits);
+        }
       }
     }
 
