@@ -915,6 +915,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Accept got 413 in a robot's story](bugs/quotas/accept-got-413-in-a-robots-story.md)
 - [Access lists passed the daily limit](bugs/quotas/access-lists-passed-the-daily-limit.md)
 - [An attack has others told that the desk is busy](bugs/quotas/an-attack-has-others-told-that-the-desk-is-busy.md)
+- [An evicted story was read twice in vain for each watcher](bugs/quotas/an-evicted-story-was-read-twice-for-each-watcher.md)
 - [The export of a long note ended each node that was asked](bugs/quotas/an-export-of-a-long-note-ended-nodes.md)
 - [A stranger's body became the start of another user's request](bugs/quotas/body-taken-for-a-request.md)
 - [Receipts that had been checked went on filling a node](bugs/quotas/checked-receipts-filled-a-node.md)
@@ -1060,6 +1061,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A sleep stood for two nodes hanging up](bugs/tests/a-sleep-stood-for-hanging-up.md)
 - [A slow disk's queue was counted a tick late](bugs/tests/a-slow-disks-queue-was-counted-a-tick-late.md)
 - [A stall split a test's undo step](bugs/tests/a-stall-split-a-tests-undo-step.md)
+- [A test's stub signalled an edit that it already had](bugs/tests/a-stub-signalled-a-repeated-edit.md)
+- [A test closed its tab before the receipt had come](bugs/tests/a-tab-closed-before-its-receipt-came.md)
 - [A test demanded two pushes that the feed could reorder](bugs/tests/a-test-demanded-an-order-that-the-feed-lacks.md)
 - [A test typed before the caret was back](bugs/tests/a-test-typed-before-the-caret-was-back.md)
 - [A test undid for ever](bugs/tests/a-test-undid-for-ever.md)
